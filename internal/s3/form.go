@@ -70,6 +70,9 @@ func (r *request) buildFormHeader(fields map[string]string) (http.Header, error)
 		if name == "acl" || name == "tagging" {
 			name = "x-amz-" + name
 		}
+		if name == "x-amz-content-sha256" && value != sigv4.UnsignedPayload {
+			return nil, errNotImplemented.withMessage("A form does not support the field %s; use x-amz-checksum-sha256.", name)
+		}
 		header.Add(name, value)
 	}
 	hasSignedCondition := parseConditions(header) != preconditions{}
@@ -80,7 +83,7 @@ func (r *request) buildFormHeader(fields map[string]string) (http.Header, error)
 			return nil, errInvalidArgument.withMessage("The form has a condition, so %.64s must be a field too.", strings.ToLower(name))
 		case strings.HasPrefix(name, "If-") || name == "Content-Range":
 			header[name] = append(header[name], values...)
-		case !isNeutralHeader(name):
+		case !isNeutralHeader(name) || name == "Content-Md5":
 			return nil, errInvalidArgument.withMessage("In a POST form, %.64s must be a field.", strings.ToLower(name))
 		}
 	}
@@ -161,7 +164,11 @@ func (f *formFile) Read(output []byte) (int, error) {
 func (f *formFile) discardRemainder() (err error) {
 	f.body.N = object.MaxPutSize
 	for err == nil {
-		_, err = f.form.NextRawPart()
+		var part *multipart.Part
+		// A browser sends an input without a selected file with an empty file name.
+		if part, err = f.form.NextRawPart(); err == nil && strings.EqualFold(part.FormName(), "file") && part.FileName() != "" {
+			return errInvalidArgument.withMessage("The form has more than one file.")
+		}
 	}
 	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF means that the closing boundary is missing.
 		return err

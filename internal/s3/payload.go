@@ -48,7 +48,11 @@ func (r *request) openBody(expected checksumRequest) (object.Content, error) {
 	}
 	p := &r.payload
 	p.declaredBytes = r.http.ContentLength
-	switch payloadHash := r.authorization.PayloadHash; {
+	payloadHash := r.authorization.PayloadHash
+	if declared := r.getHeader("X-Amz-Content-Sha256"); payloadHash == sigv4.UnsignedPayload && len(declared) == 2*sha256.Size {
+		payloadHash = declared // The sender of a presigned request has added a digest.
+	}
+	switch {
 	case payloadHash == sigv4.UnsignedPayload:
 	case r.authorization.IsStreaming():
 		p.chunked = sigv4.NewChunkedReader(r.http.Body, &r.authorization)
