@@ -23,12 +23,13 @@ const (
 // documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads
 // and deletions, which none holds while it waits for its client.
 type documentMemory struct {
-	listReads, responses, requestBodies, deletions *flow.MemoryPool
+	listReads, listResponses, responses, requestBodies, deletions *flow.MemoryPool
 }
 
 func newDocumentMemory(memoryLimit int64) documentMemory {
 	return documentMemory{
 		listReads:     flow.NewMemoryPool(memoryLimit / 16),
+		listResponses: flow.NewMemoryPool(memoryLimit / 16),
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
 		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*deletionBytesPerEntry)),
@@ -37,10 +38,14 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 
 // reserveResponse reserves size bytes for a response until the request ends.
 func (r *request) reserveResponse(size int) error {
+	return r.reserveResponseFrom(r.memory.responses, size)
+}
+
+func (r *request) reserveResponseFrom(pool *flow.MemoryPool, size int) error {
 	if size <= flow.ConnectionBufferBytes {
 		return nil
 	}
-	r.responseMemory = r.memory.responses.TryReserve(size)
+	r.responseMemory = pool.TryReserve(size)
 	if r.responseMemory == nil {
 		return fmt.Errorf("%w: a response needs %d bytes", flow.ErrMemoryExhausted, size)
 	}
@@ -55,7 +60,7 @@ func (r *request) reserveListResponse(page *object.ListPage) int {
 		for index := range page.Entries {
 			size += listEntryBytes + estimateEscapedLength(page.Entries[index].Key)
 		}
-		if r.reserveResponse(size) == nil {
+		if r.reserveResponseFrom(r.memory.listResponses, size) == nil {
 			return size
 		}
 		page.Entries = slices.Clone(page.Entries[:len(page.Entries)/2])

@@ -57,3 +57,13 @@ func TestLargeResponsesAreRefusedWhileUnsentOnesHoldTheMemory(t *testing.T) {
 		t.Errorf("after the release of the first response: %v", err)
 	}
 }
+
+func TestUnsentListingsRefuseNoOtherResponse(t *testing.T) {
+	h := &handler{memory: newDocumentMemory(128 << 20)}
+	for range 100 {
+		(&request{handler: h}).reserveListResponse(&object.ListPage{Entries: make([]object.ListEntry, maxPageEntries)})
+	}
+	if err := (&request{handler: h}).reserveResponse(100 * listEntryBytes); err != nil {
+		t.Error(err)
+	}
+}
