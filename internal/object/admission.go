@@ -7,7 +7,15 @@ func (s *Store) admitUpload(address Address, content Content) error {
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
 		return err
 	}
-	return s.config.Writer.Admit(content.Client, content.Size)
+	return s.config.Writer.Admit(content.Client, content.EstimateSize())
+}
+
+// EstimateSize returns the size for which the content is admitted, or -1 if nothing is known.
+func (c Content) EstimateSize() int64 {
+	if c.Size < 0 && c.SizeHint > 0 {
+		return c.SizeHint
+	}
+	return c.Size
 }
 
 // AdmitDownload returns a flow.Refusal if client may not start to read length object bytes.

@@ -86,6 +86,8 @@ type Content struct {
 	Body   Body
 	// Size is -1 if the body ends at io.EOF.
 	Size int64
+	// SizeHint, if positive, estimates an unknown Size for admission control.
+	SizeHint int64
 	// MD5 is the expected digest, or nil.
 	MD5 []byte
 	// VersionID, unless zero, is the random ID that the object gets if its range has versioning enabled.

@@ -36,3 +36,14 @@ func TestFileOfATruncatedFormNeverEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestFormIsAdmittedByTheLengthOfItsRequest(t *testing.T) {
+	const length = 50_000
+	httpRequest := httptest.NewRequest(http.MethodPost, "/photos", strings.NewReader(strings.Repeat("x", length)))
+	r := newRequest(newHandler(Options{Source: fixedSource{cached: buildAccessMap(t)}}), httptest.NewRecorder(), httpRequest)
+	r.accessKey = r.clusterMap.AccessKeys["owner"]
+	content, err := r.openPayload(httpRequest.Body, nil, checksumRequest{})
+	if actual := content.EstimateSize(); err != nil || actual != length {
+		t.Errorf("the estimated size is %d with error %v, expected %d", actual, err, length)
+	}
+}

@@ -107,7 +107,7 @@ func (r *request) openPayload(source io.Reader, header http.Header, expected che
 	r.isBodyOpened = true
 	r.payload = payload{request: r, source: source, declaredBytes: -1, maxBytes: object.MaxPutSize, errTooLarge: errEntityTooLarge,
 		checksum: expected, checksumHash: expected.algorithm.New()}
-	content := object.Content{Client: r.identifyClient(), Body: &r.payload, Size: -1}
+	content := object.Content{Client: r.identifyClient(), Body: &r.payload, Size: -1, SizeHint: r.http.ContentLength}
 	if values, present := header["Content-Md5"]; present {
 		var err error
 		if content.MD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(content.MD5) != md5.Size {
