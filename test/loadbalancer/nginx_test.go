@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -34,6 +35,9 @@ http {
 
 // startNginx runs nginx with the documented settings, and with gatewayAddress as both of its servers.
 func startNginx(t *testing.T, gatewayAddress string) (http.RoundTripper, error) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
 	guide, err := os.ReadFile("../../docs/deployment.md")
 	if err != nil {
 		return nil, err
@@ -60,9 +64,6 @@ func startNginx(t *testing.T, gatewayAddress string) (http.RoundTripper, error) 
 }
 
 func TestNginxRepeatsNoWrite(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip(err)
-	}
 	var requestCount atomic.Int32
 	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		requestCount.Add(1)
@@ -82,5 +83,27 @@ func TestNginxRepeatsNoWrite(t *testing.T) {
 		if actual := requestCount.Swap(0); actual != 1 {
 			t.Errorf("nginx sent the %s %d times, expected once", method, actual)
 		}
+	}
+}
+
+func TestNginxForwardsLargeHeaders(t *testing.T) {
+	const name = "Content-Disposition"
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(name, request.Proto+request.Header.Get(name))
+	}))
+	defer gateway.Close()
+	transport, err := startNginx(t, gateway.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	request, value := httptest.NewRequest(http.MethodPut, "http://localhost/photos/key", nil), strings.Repeat("x", 16<<10)
+	request.Header.Set(name, value)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if actual := response.Header.Get(name); actual != "HTTP/1.1"+value {
+		t.Errorf("the status is %d and the header %.20q, expected HTTP/1.1 and the request's value", response.StatusCode, actual)
 	}
 }
