@@ -11,6 +11,14 @@ import (
 
 var errTimeUnknown = errors.New("the cluster time is unknown, because the clocks of two sites have not agreed yet")
 
+// maxClockDifference is how closely two clocks must agree to confirm each other.
+const maxClockDifference = time.Minute
+
+// AreClocksClose reports whether two readings, in Unix nanoseconds, confirm each other.
+func AreClocksClose(firstNs, secondNs int64) bool {
+	return time.Duration(firstNs-secondNs).Abs() <= maxClockDifference
+}
+
 // Clock carries the cluster time on the local monotonic clock, so that a step of the local wall
 // clock does not move it. Once the time is known, it stays known. It is safe for concurrent use.
 type Clock struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -47,6 +48,8 @@ type Environment struct {
 	// flushes and snapshots happen with little data.
 	MemTableBytes uint64
 	MaxLogBytes   int
+	// ReadBootClock returns the time since a fixed instant, including the time for which the machine was suspended.
+	ReadBootClock func() time.Duration
 	// Now is the wall clock.
 	Now    func() time.Time
 	Hook   fault.Hook
@@ -57,7 +60,7 @@ type Environment struct {
 
 // LoadEnvironment returns the operating system's environment for a node of cluster.
 func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Logger) (environment Environment, err error) {
-	environment = Environment{Dial: tcp.Dial, IndexFS: newIndexFS(), Now: time.Now, Logger: logger}
+	environment = Environment{Dial: tcp.Dial, IndexFS: newIndexFS(), ReadBootClock: readBootClock, Now: time.Now, Logger: logger}
 	environment.KillProcess = func() { _ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL) } // A process may always signal itself.
 	environment.Listen = func(address string) (net.Listener, error) {
 		if cluster.ListenHost != "" {
@@ -102,4 +105,10 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		return Environment{}, fmt.Errorf("%w; run \"tristore init\" and copy its files to %s", err, cluster.SecurityDirectory)
 	}
 	return environment, nil
+}
+
+func readBootClock() time.Duration {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &elapsed) // It fails only for an unknown clock.
+	return time.Duration(elapsed.Nano())
 }

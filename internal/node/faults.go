@@ -22,6 +22,8 @@ type Faults struct {
 	Drives map[string]DriveFault `json:"drives,omitempty"`
 	// ClockOffsetMs is added to the wall clock.
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
+	// BootClockOffsetMs is added to the time since boot. With an equal ClockOffsetMs, it simulates elapsed time.
+	BootClockOffsetMs int64 `json:"boot_clock_offset_ms,omitempty"`
 	// LeadershipTarget names a node to which this one offers each of its current leaderships, once.
 	LeadershipTarget string `json:"leadership_target,omitempty"`
 	// CrashPoint is the fault point at which the node kills its process.
@@ -65,11 +67,11 @@ func (n *Node) OfferLeaderships(nodeID uint32) {
 
 // faultInjector sits between a node of a development cluster and its environment.
 type faultInjector struct {
-	cluster     *config.Cluster
-	links       map[uint32]*rpc.Link
-	drives      map[string]*drivefs.Throttled
-	clockOffset atomic.Int64
-	crash       crashTrigger
+	cluster                      *config.Cluster
+	links                        map[uint32]*rpc.Link
+	drives                       map[string]*drivefs.Throttled
+	clockOffset, bootClockOffset atomic.Int64
+	crash                        crashTrigger
 }
 
 // newFaultInjector replaces the drives, the clock and the hook of environment with adjustable ones.
@@ -93,6 +95,8 @@ func newFaultInjector(cluster *config.Cluster, self *config.Node, environment *E
 	}
 	now := environment.Now
 	environment.Now = func() time.Time { return now().Add(time.Duration(injector.clockOffset.Load())) }
+	readBootClock := environment.ReadBootClock
+	environment.ReadBootClock = func() time.Duration { return readBootClock() + time.Duration(injector.bootClockOffset.Load()) }
 	if environment.KillProcess != nil {
 		injector.crash.killProcess = environment.KillProcess
 		injector.crash.logger = environment.Logger
@@ -130,6 +134,7 @@ func (f *faultInjector) apply(faults Faults) error {
 		drive.SetSpeed(drivefs.Speed{SeekTime: time.Duration(fault.SeekTimeMs) * time.Millisecond, BytesPerSecond: fault.BytesPerSecond})
 		drive.SetFull(fault.IsFull)
 	}
+	f.bootClockOffset.Store(faults.BootClockOffsetMs * int64(time.Millisecond))
 	f.clockOffset.Store(faults.ClockOffsetMs * int64(time.Millisecond))
 	return nil
 }

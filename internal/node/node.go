@@ -178,7 +178,7 @@ func (n *Node) startClients() (err error) {
 	})
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, SiteNames: n.cluster.SiteNames(), Identity: n.identity,
-		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+		WriterID: n.writerID, WallClock: n.environment.Now, BootClock: n.environment.ReadBootClock, Logger: n.logger, Registerer: n.registry,
 		IsSiteSilent: n.siteMonitor.IsSilent,
 	})
 	if err != nil {

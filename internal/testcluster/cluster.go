@@ -259,8 +259,10 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 		}
 		return nil
 	}))
+	bootTime := time.Now()
 	environment := node.Environment{
-		Listen: func(address string) (net.Listener, error) { return c.Network.Listen(member.ID(), address) },
+		ReadBootClock: func() time.Duration { return time.Since(bootTime) },
+		Listen:        func(address string) (net.Listener, error) { return c.Network.Listen(member.ID(), address) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
 		},

@@ -3,6 +3,7 @@ package correctness
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 const (
@@ -17,9 +19,10 @@ const (
 	clusterTimeTolerance = 100 * time.Millisecond
 )
 
+// setClockOffset moves the boot clocks with the wall clocks, so that the nodes cannot tell the offset from elapsed time.
 func (f *fixture) setClockOffset(offset time.Duration, nodeIndexes ...int) {
 	for _, nodeIndex := range nodeIndexes {
-		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
+		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds(), BootClockOffsetMs: offset.Milliseconds()}))
 	}
 }
 
@@ -86,5 +89,72 @@ func TestClusterTimeFollowsAllClocks(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		f.requireClusterTime(0, time.Second)
 		followOffsets(survivors)
+	})
+}
+
+// stepWallClocks sets only the wall clocks, as a time server does.
+func (f *fixture) stepWallClocks(offset time.Duration, nodeIndexes ...int) {
+	for _, nodeIndex := range nodeIndexes {
+		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
+	}
+}
+
+func TestLargeStepsOfWallClocksDoNotMoveClusterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		for _, nodeIndexes := range [][]int{slices.Concat(f.ListSite(0), f.ListSite(1)), f.ListNodes()} {
+			for _, offset := range []time.Duration{largeClockOffset, -largeClockOffset, 0} {
+				f.stepWallClocks(offset, nodeIndexes...)
+				f.requireClusterTime(0, 5*time.Second)
+			}
+		}
+		f.stepWallClocks(30*time.Second, f.ListNodes()...)
+		time.Sleep(5 * time.Second)
+		f.stepWallClocks(largeClockOffset, f.ListNodes()...)
+		f.requireClusterTime(30*time.Second, 3*time.Second)
+		f.Crash(f.ListSite(0)...)
+		f.requireClusterTime(30*time.Second, 15*time.Second)
+	})
+}
+
+// newFixtureWithSiteClocks adds siteOffsets, which the test may change, to the wall clocks from each node's start on.
+func newFixtureWithSiteClocks(t *testing.T, siteOffsets *[cluster.SiteCount]atomic.Int64) *fixture {
+	return newFixture(t, testcluster.Options{Seed: 1, ModifyEnvironment: func(nodeIndex int, environment *node.Environment) {
+		environment.Now = func() time.Time {
+			return time.Now().Add(time.Duration(siteOffsets[nodeIndex%cluster.SiteCount].Load()))
+		}
+	}})
+}
+
+func TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var siteOffsets [cluster.SiteCount]atomic.Int64
+		f := newFixtureWithSiteClocks(t, &siteOffsets)
+		for site := range siteOffsets {
+			siteOffsets[site].Store(int64(time.Hour))
+		}
+		f.requireClusterTime(0, 5*time.Second)
+		f.Shutdown(f.ListSite(2)...)
+		f.Start(f.ListSite(2)...)
+		time.Sleep(20 * time.Second)
+		f.requireClusterTime(time.Hour, 3*time.Second)
+		f.Crash(f.ListSite(2)...)
+		f.requireClusterTime(time.Hour, 15*time.Second)
+	})
+}
+
+func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the cluster time of node \d+ has offset 9(599|600)h`})
+	synctest.Test(t, func(t *testing.T) {
+		var siteOffsets [cluster.SiteCount]atomic.Int64
+		f := newFixtureWithSiteClocks(t, &siteOffsets)
+		for site := range 2 {
+			f.requireClusterTime(0, time.Second)
+			f.Shutdown(f.ListSite(site)...)
+			siteOffsets[site].Store(int64(largeClockOffset))
+			f.Start(f.ListSite(site)...)
+			time.Sleep(20 * time.Second)
+		}
+		f.requireClusterTime(0, time.Second)
 	})
 }

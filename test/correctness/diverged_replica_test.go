@@ -81,7 +81,7 @@ func (f *fixture) ensureLeader(nodeIndex int, storeName string) {
 // advanceWallClocks stands for elapsed time that is too long to simulate.
 func (f *fixture) advanceWallClocks(offset time.Duration) {
 	for _, nodeIndex := range f.ListNodes() {
-		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
+		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds(), BootClockOffsetMs: offset.Milliseconds()}))
 	}
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	WriterID uint64
 	// WallClock is the local wall clock, one input of the cluster time. The default is time.Now.
 	WallClock func() time.Time
+	// BootClock reveals the steps of WallClock. The default is the monotonic clock, which omits suspensions.
+	BootClock func() time.Duration
 	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
 	IsSiteSilent func(site int) bool
 
@@ -72,7 +74,9 @@ type Client struct {
 	logger    *slog.Logger
 	transport *rpc.Transport
 	clock     *control.Clock
-	seeds     map[uint32]*clusterpb.Node
+	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.
+	bootTimeNs atomic.Int64
+	seeds      map[uint32]*clusterpb.Node
 
 	lifetime   context.Context
 	stop       context.CancelFunc
@@ -117,6 +121,9 @@ var (
 func New(config Config) (*Client, error) {
 	if config.WallClock == nil {
 		config.WallClock = time.Now
+	}
+	if startTime := time.Now(); config.BootClock == nil {
+		config.BootClock = func() time.Duration { return time.Since(startTime) }
 	}
 	client := &Client{
 		clock:          control.NewClock(config.WallClock),

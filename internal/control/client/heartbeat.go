@@ -118,7 +118,7 @@ func (c *Client) sendHeartbeat() error {
 		return err
 	}
 	sentAt := time.Now()
-	request.WallTimeNs = c.clock.ReadWallClock().UnixNano()
+	request.WallTimeNs, request.WallClockStepNs = c.sampleWallClock()
 	request.ClusterTimeNs = c.clock.ReadNs()
 	response, err := attemptCall(c.lifetime, c, control.HeartbeatMethod, request, heartbeatTimeout)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/control"
 )
 
 // Now returns the cluster time, which the wall clocks of no single node or site can move. It keeps
@@ -18,6 +20,16 @@ func (c *Client) IsTimeKnown() bool { return c.clock.IsKnown() }
 
 // WaitForTime returns the cluster time as soon as it is known, or an error if ctx ends first.
 func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) { return c.clock.WaitForTime(ctx) }
+
+// sampleWallClock returns the fields wall_time_ns and wall_clock_step_ns of a heartbeat.
+func (c *Client) sampleWallClock() (wallTimeNs, stepNs int64) {
+	wallTimeNs = c.clock.ReadWallClock().UnixNano()
+	bootTimeNs := wallTimeNs - int64(c.config.BootClock())
+	if !c.IsTimeKnown() || control.AreClocksClose(wallTimeNs, c.clock.ReadNs()) {
+		c.bootTimeNs.Store(bootTimeNs)
+	}
+	return wallTimeNs, bootTimeNs - c.bootTimeNs.Load()
+}
 
 // acceptTime applies the cluster time that the leader read after sentAt, unless it is zero.
 func (c *Client) acceptTime(clusterTimeNs int64, sentAt time.Time) {

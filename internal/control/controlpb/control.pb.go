@@ -909,9 +909,11 @@ type HeartbeatRequest struct {
 	// With node: the site names of the sender's cluster file, which node.site indexes. Empty before release 0.4.0.
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
-	Partitioned         bool     `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                              // As in cluster.Node.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
+	WallClockStepNs int64 `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	Partitioned     bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // As in cluster.Node.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1052,6 +1054,13 @@ func (x *HeartbeatRequest) GetSiteNames() []string {
 func (x *HeartbeatRequest) GetCertificateIssuedMs() int64 {
 	if x != nil {
 		return x.CertificateIssuedMs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetWallClockStepNs() int64 {
+	if x != nil {
+		return x.WallClockStepNs
 	}
 	return 0
 }
@@ -1645,7 +1654,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xe9\x05\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x96\x06\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1667,7 +1676,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\x12\x1d\n" +
 	"\n" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
-	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12 \n" +
+	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
+	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +

@@ -354,6 +354,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.IndexMountPoint = m.IndexMountPoint
 	r.RecoveryLagMs = m.RecoveryLagMs
 	r.CertificateIssuedMs = m.CertificateIssuedMs
+	r.WallClockStepNs = m.WallClockStepNs
 	r.Partitioned = m.Partitioned
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
@@ -1221,6 +1222,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		}
 	}
 	if this.CertificateIssuedMs != that.CertificateIssuedMs {
+		return false
+	}
+	if this.WallClockStepNs != that.WallClockStepNs {
 		return false
 	}
 	if this.Partitioned != that.Partitioned {
@@ -2338,6 +2342,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.WallClockStepNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.WallClockStepNs)<<1)^uint64((m.WallClockStepNs>>63))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.CertificateIssuedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateIssuedMs))
 		i--
@@ -3412,6 +3423,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.CertificateIssuedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateIssuedMs))
+	}
+	if m.WallClockStepNs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.WallClockStepNs))
 	}
 	if m.Partitioned {
 		n += 3
@@ -5816,6 +5830,27 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallClockStepNs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.WallClockStepNs = int64(v)
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Partitioned", wireType)

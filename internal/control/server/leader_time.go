@@ -18,8 +18,6 @@ const (
 	maxClockSampleDelay = 500 * time.Millisecond
 	// clockTolerance is how far the cluster time may be from the median before it is stepped.
 	clockTolerance = 50 * time.Millisecond
-	// maxInitialClockDifference is how closely two sites must agree to establish the time without the third.
-	maxInitialClockDifference = time.Minute
 )
 
 // timeSource derives the cluster time on the leader from the wall clocks in heartbeats.
@@ -28,6 +26,9 @@ const (
 // three votes. It therefore lies between the votes of two sites, whatever the third reports. If one
 // site is absent, the current cluster time takes its vote, so the time moves only in a direction on
 // which both other sites agree. With fewer than two votes, the monotonic clock alone carries it.
+//
+// A time server can step the wall clocks of all sites at once. Where the vote would move the time by more
+// than a minute, the clocks therefore vote without their steps, unless isStepConfirmed.
 //
 // A new leader starts from the time that its node had from the previous one. Nothing is stored, so
 // a time that was wrong in two sites has no effect after their clocks are corrected.
@@ -39,12 +40,14 @@ type timeSource struct {
 }
 
 type clockSample struct {
-	wallTimeNs int64
-	receivedAt time.Time
+	wallTimeNs, stepNs int64
+	receivedAt         time.Time
 }
 
 // extrapolateNs returns what the sampled wall clock shows now.
 func (s clockSample) extrapolateNs() int64 { return s.wallTimeNs + int64(time.Since(s.receivedAt)) }
+
+func (s clockSample) extrapolateWithoutStepsNs() int64 { return s.extrapolateNs() - s.stepNs }
 
 func newTimeSource(nodeClock *control.Clock) *timeSource {
 	source := &timeSource{Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}}
@@ -63,7 +66,7 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 		return
 	}
 	s.samplesMutex.Lock()
-	s.samples[nodeID] = clockSample{wallTimeNs: heartbeat.WallTimeNs, receivedAt: time.Now()}
+	s.samples[nodeID] = clockSample{wallTimeNs: heartbeat.WallTimeNs, stepNs: heartbeat.WallClockStepNs, receivedAt: time.Now()}
 	s.samplesMutex.Unlock()
 	if nowNs == 0 {
 		s.updateTime(m)
@@ -72,13 +75,31 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 
 // updateTime moves the cluster time to the time that the sites vote for.
 func (s *timeSource) updateTime(m *cluster.Map) {
-	if timeNs := chooseClusterTime(s.listSiteClocks(m), s.ReadNs()); timeNs != 0 {
+	currentNs, wallClocks := s.ReadNs(), s.listSiteClocks(m, clockSample.extrapolateNs)
+	timeNs := chooseClusterTime(wallClocks, currentNs)
+	if currentNs != 0 && timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
+		if steadyClocks := s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs); !isStepConfirmed(timeNs, wallClocks, steadyClocks) {
+			timeNs = chooseClusterTime(steadyClocks, currentNs)
+		}
+	}
+	if timeNs != 0 {
 		s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
 	}
 }
 
-// listSiteClocks returns the wall clocks of each site in which most live nodes have a recent sample.
-func (s *timeSource) listSiteClocks(m *cluster.Map) (siteClocks [][]int64) {
+// isStepConfirmed reports whether all sites show timeNs, and one of them does so without a step. That is the case
+// after the correction of a wrong cluster time, if one site was right all along or has been restarted.
+func isStepConfirmed(timeNs int64, wallClocks, steadyClocks [][]int64) bool {
+	agrees := func(clocks []int64) bool {
+		others := slices.DeleteFunc(slices.Clone(clocks), func(clockNs int64) bool { return control.AreClocksClose(clockNs, timeNs) })
+		return 2*len(others) < len(clocks)
+	}
+	disagrees := func(clocks []int64) bool { return !agrees(clocks) }
+	return len(wallClocks) == cluster.SiteCount && !slices.ContainsFunc(wallClocks, disagrees) && slices.ContainsFunc(steadyClocks, agrees)
+}
+
+// listSiteClocks returns the clocks of each site in which most live nodes have a recent sample.
+func (s *timeSource) listSiteClocks(m *cluster.Map, readClock func(clockSample) int64) (siteClocks [][]int64) {
 	s.samplesMutex.Lock()
 	defer s.samplesMutex.Unlock()
 	var clocks [cluster.SiteCount][]int64
@@ -88,7 +109,7 @@ func (s *timeSource) listSiteClocks(m *cluster.Map) (siteClocks [][]int64) {
 		switch {
 		case node.State == clusterpb.Node_REMOVED:
 		case found && time.Since(sample.receivedAt) <= clockSampleLifetime:
-			clocks[node.Site] = append(clocks[node.Site], sample.extrapolateNs())
+			clocks[node.Site] = append(clocks[node.Site], readClock(sample))
 		case !node.Down:
 			missingCounts[node.Site]++
 		}
@@ -133,7 +154,7 @@ func chooseClusterTime(siteClocks [][]int64, currentNs int64) int64 {
 	}
 	// Two sites have started without the third. The median of their nodes needs a witness in each.
 	medianNs := findMedian(slices.Concat(siteClocks...))
-	isWitness := func(clockNs int64) bool { return time.Duration(clockNs-medianNs).Abs() <= maxInitialClockDifference }
+	isWitness := func(clockNs int64) bool { return control.AreClocksClose(clockNs, medianNs) }
 	for _, clocks := range siteClocks {
 		if !slices.ContainsFunc(clocks, isWitness) {
 			return 0
