@@ -80,6 +80,8 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Max-Parts":                 {operations: []string{"GetObjectAttributes"}},
 	"X-Amz-Part-Number-Marker":        {operations: []string{"GetObjectAttributes"}},
 
+	transitionSizeHeader: {values: []string{defaultTransitionSize, "varies_by_storage_class"}, errValue: errInvalidRequest, allowsEmpty: true},
+
 	// These values ask for what every bucket and object already has, except that public-read grants nothing.
 	"X-Amz-Acl":                         {values: []string{"private", "public-read", "bucket-owner-read", "bucket-owner-full-control"}, allowsEmpty: true},
 	"X-Amz-Storage-Class":               {values: []string{storageClass}, errValue: errInvalidStorageClass, allowsEmpty: true},
@@ -103,7 +105,7 @@ func isNeutralHeader(canonicalName string) bool {
 	switch feature {
 	case "Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Security-Token", "Signature", "Signedheaders": // The signature.
 	case "Api-Version", "Cf-Id", "Sdk-Invocation-Id", "Sdk-Request", "Te", "User-Agent": // The client or a proxy.
-	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer", "Transition-Default-Minimum-Object-Size": // States that no object has.
+	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer": // States that no object has.
 	default:
 		return !isAmzHeader
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -9,10 +10,17 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // ruleElementBytes estimates the size of a Rule element.
 const ruleElementBytes = 512
+
+// No rule has a transition, but Terraform's provider waits until it reads back the value that it sent.
+const (
+	transitionSizeHeader  = "X-Amz-Transition-Default-Minimum-Object-Size"
+	defaultTransitionSize = "all_storage_classes_128K"
+)
 
 func (r *request) putBucketLifecycle() error {
 	root, err := r.readXMLTree("LifecycleConfiguration", lifecycleSchema)
@@ -23,7 +31,18 @@ func (r *request) putBucketLifecycle() error {
 	if err != nil {
 		return err
 	}
-	return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = rules })
+	minimumSize := r.getHeader(transitionSizeHeader)
+	r.setHeader(transitionSizeHeader, cmp.Or(minimumSize, defaultTransitionSize))
+	return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) {
+		bucket.LifecycleRules = rules
+		if r.clusterMap.Supports(release.Release040) {
+			bucket.TransitionMinimumSize = minimumSize
+			return
+		}
+		for _, rule := range rules {
+			rule.HasEmptyPrefixElement = false
+		}
+	})
 }
 
 func (r *request) deleteBucketLifecycle() error {
@@ -38,6 +57,7 @@ func (r *request) getBucketLifecycle() error {
 	if len(rules) == 0 {
 		return errNoSuchLifecycle
 	}
+	r.setHeader(transitionSizeHeader, cmp.Or(r.bucket.TransitionMinimumSize, defaultTransitionSize))
 	document := newXMLDocument("LifecycleConfiguration", len(rules)*ruleElementBytes)
 	for _, rule := range rules {
 		status := "Disabled"
@@ -61,8 +81,9 @@ func (d *xmlDocument) addRuleFilter(rule *clusterpb.LifecycleRule) {
 	}
 	d.open("Filter")
 	defer d.close("Filter")
+	hasPrefix := rule.Prefix != "" || rule.HasEmptyPrefixElement
 	conditionCount := len(rule.Tags)
-	for _, isPresent := range []bool{rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil} {
+	for _, isPresent := range []bool{hasPrefix, rule.SizeGreaterThan != nil, rule.SizeLessThan != nil} {
 		if isPresent {
 			conditionCount++
 		}
@@ -71,7 +92,9 @@ func (d *xmlDocument) addRuleFilter(rule *clusterpb.LifecycleRule) {
 		d.open("And")
 		defer d.close("And")
 	}
-	d.addOptionalText("Prefix", rule.Prefix)
+	if hasPrefix {
+		d.addText("Prefix", rule.Prefix)
+	}
 	d.addTags(rule.Tags)
 	if rule.SizeGreaterThan != nil {
 		d.addInteger("ObjectSizeGreaterThan", int64(*rule.SizeGreaterThan))

@@ -95,6 +95,7 @@ func (p *ruleParser) parseFilter(element *xmlElement) {
 	}
 	conditions := cmp.Or(conjunction, filter, element)
 	rule.Prefix = conditions.getText("Prefix")
+	rule.HasEmptyPrefixElement = rule.HasFilterElement && rule.Prefix == "" && conditions.hasChild("Prefix")
 	tags, err := parseTagElements(conditions, maxObjectTags)
 	p.recordError(err)
 	rule.Tags = tags

@@ -37,3 +37,20 @@ func TestCopyInASuspendedBucketNamesTheNullVersion(t *testing.T) {
 	c.send("PUT", "", "versioning", []byte(strings.Replace(versioningEnabled, "Enabled", "Suspended", 1))).expectStatus(200)
 	c.send("PUT", "copy", "", nil, "x-amz-copy-source", c.bucket+"/key").expectStatus(200).expectHeader("x-amz-version-id", "null")
 }
+
+func TestLifecycleConfigurationIsReturnedAsItWasSent(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	const sizeHeader = "x-amz-transition-default-minimum-object-size"
+	const action = "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration>"
+	for _, filter := range []string{"", "<Prefix></Prefix>", "<And><Prefix></Prefix><ObjectSizeLessThan>9</ObjectSizeLessThan></And>"} {
+		rule := "<ID>a</ID><Filter>" + filter + "</Filter>" + action
+		c.send("PUT", "", "lifecycle", formatLifecycle(rule)).expectStatus(200).expectHeader(sizeHeader, "all_storage_classes_128K")
+		actual := c.send("GET", "", "lifecycle", nil).expectHeader(sizeHeader, "all_storage_classes_128K")
+		if !strings.Contains(string(actual.body), rule) {
+			t.Errorf("the configuration is %s, expected the rule %s", actual.body, rule)
+		}
+	}
+	c.send("PUT", "", "lifecycle", formatLifecycle("<Filter/>"+action), sizeHeader, "varies_by_storage_class").expectStatus(200)
+	c.send("GET", "", "lifecycle", nil).expectHeader(sizeHeader, "varies_by_storage_class")
+}

@@ -2065,8 +2065,10 @@ type Bucket struct {
 	ConfigurationVersion        uint64           `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
 	AppliedConfigurationVersion uint64           `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
 	Tags                        []*Tag           `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The lifecycle configuration's x-amz-transition-default-minimum-object-size. Needs release.Release040.
+	TransitionMinimumSize string `protobuf:"bytes,20,opt,name=transition_minimum_size,json=transitionMinimumSize,proto3" json:"transition_minimum_size,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -2183,6 +2185,13 @@ func (x *Bucket) GetTags() []*Tag {
 	return nil
 }
 
+func (x *Bucket) GetTransitionMinimumSize() string {
+	if x != nil {
+		return x.TransitionMinimumSize
+	}
+	return ""
+}
+
 type Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2251,6 +2260,7 @@ type LifecycleRule struct {
 	NoncurrentDays          uint32                 `protobuf:"varint,11,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
 	NewerNoncurrentVersions uint32                 `protobuf:"varint,12,opt,name=newer_noncurrent_versions,json=newerNoncurrentVersions,proto3" json:"newer_noncurrent_versions,omitempty"`
 	UploadDays              uint32                 `protobuf:"varint,13,opt,name=upload_days,json=uploadDays,proto3" json:"upload_days,omitempty"`
+	HasEmptyPrefixElement   bool                   `protobuf:"varint,14,opt,name=has_empty_prefix_element,json=hasEmptyPrefixElement,proto3" json:"has_empty_prefix_element,omitempty"` // In its Filter element. Needs release.Release040.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2374,6 +2384,13 @@ func (x *LifecycleRule) GetUploadDays() uint32 {
 		return x.UploadDays
 	}
 	return 0
+}
+
+func (x *LifecycleRule) GetHasEmptyPrefixElement() bool {
+	if x != nil {
+		return x.HasEmptyPrefixElement
+	}
+	return false
 }
 
 type AccessKey struct {
@@ -3504,7 +3521,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xab\x04\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xe3\x04\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3521,14 +3538,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x15configuration_version\x18\n" +
 	" \x01(\x04R\x14configurationVersion\x12B\n" +
 	"\x1dapplied_configuration_version\x18\v \x01(\x04R\x1bappliedConfigurationVersion\x12)\n" +
-	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\" \n" +
+	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\x126\n" +
+	"\x17transition_minimum_size\x18\x14 \x01(\tR\x15transitionMinimumSize\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aDELETED\x10\x01\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xfe\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb7\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aenabled\x18\x02 \x01(\bR\aenabled\x12,\n" +
@@ -3544,7 +3562,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0fnoncurrent_days\x18\v \x01(\rR\x0enoncurrentDays\x12:\n" +
 	"\x19newer_noncurrent_versions\x18\f \x01(\rR\x17newerNoncurrentVersions\x12\x1f\n" +
 	"\vupload_days\x18\r \x01(\rR\n" +
-	"uploadDaysB\x14\n" +
+	"uploadDays\x127\n" +
+	"\x18has_empty_prefix_element\x18\x0e \x01(\bR\x15hasEmptyPrefixElementB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +

@@ -503,6 +503,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Versioning = m.Versioning
 	r.ConfigurationVersion = m.ConfigurationVersion
 	r.AppliedConfigurationVersion = m.AppliedConfigurationVersion
+	r.TransitionMinimumSize = m.TransitionMinimumSize
 	if rhs := m.CorsXml; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -564,6 +565,7 @@ func (m *LifecycleRule) CloneVT() *LifecycleRule {
 	r.NoncurrentDays = m.NoncurrentDays
 	r.NewerNoncurrentVersions = m.NewerNoncurrentVersions
 	r.UploadDays = m.UploadDays
+	r.HasEmptyPrefixElement = m.HasEmptyPrefixElement
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*Tag, len(rhs))
 		for k, v := range rhs {
@@ -1730,6 +1732,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 			}
 		}
 	}
+	if this.TransitionMinimumSize != that.TransitionMinimumSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1819,6 +1824,9 @@ func (this *LifecycleRule) EqualVT(that *LifecycleRule) bool {
 		return false
 	}
 	if this.UploadDays != that.UploadDays {
+		return false
+	}
+	if this.HasEmptyPrefixElement != that.HasEmptyPrefixElement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3768,6 +3776,15 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TransitionMinimumSize) > 0 {
+		i -= len(m.TransitionMinimumSize)
+		copy(dAtA[i:], m.TransitionMinimumSize)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TransitionMinimumSize)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3927,6 +3944,16 @@ func (m *LifecycleRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEmptyPrefixElement {
+		i--
+		if m.HasEmptyPrefixElement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.UploadDays != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadDays))
@@ -5487,6 +5514,10 @@ func (m *Bucket) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.TransitionMinimumSize)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5558,6 +5589,9 @@ func (m *LifecycleRule) SizeVT() (n int) {
 	}
 	if m.UploadDays != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadDays))
+	}
+	if m.HasEmptyPrefixElement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10202,6 +10236,38 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitionMinimumSize", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TransitionMinimumSize = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10663,6 +10729,26 @@ func (m *LifecycleRule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEmptyPrefixElement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEmptyPrefixElement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
