@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,7 +49,7 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 	if err := h.sortDeletedRows(ctx, since); err != nil {
 		return err
 	}
-	iterator, err := h.scratch.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixDeletedRow}})
+	iterator, err := h.scratch.Database().NewIter(&pebble.IterOptions{LowerBound: []byte{prefixDeletedRow}})
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,9 @@ func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
 		}
 		sortKey := append(appendEscapedKey([]byte{prefixDeletedRow}, []byte(row.key)), 0, 1)
 		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^row.object.VersionNumber), rowKey[0])
-		return h.scratch.Set(sortKey, encoded, pebble.NoSync)
+		writes := h.scratch.Database().NewBatch()
+		defer writes.Close()
+		return errors.Join(writes.Set(sortKey, encoded, nil), h.scratch.Commit(writes, pebble.NoSync))
 	}
 	for _, span := range h.rowSpans {
 		if err := h.scanRows(ctx, span.base, span.Span, func(*rowState) error { return ctx.Err() }); err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sort"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -28,6 +30,7 @@ const (
 	// maxConcurrentExtents bounds the extents that are read at once.
 	maxConcurrentExtents = 16
 	scratchMemTableBytes = 32 << 20
+	scratchCacheBytes    = 8 << 20
 	// orderLength is the size of the generation, the log index and the ordinal that end a scratch key.
 	orderLength   = 20
 	ordinalLength = 4
@@ -43,7 +46,7 @@ type history struct {
 	bases []*recoverypb.Base
 	// rowSpans is sorted, and selects the rows of interest.
 	rowSpans []baseRowSpan
-	scratch  *pebble.DB
+	scratch  *pebblestore.Store
 	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
 	visitDeletion deletionVisitor
 	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
@@ -72,11 +75,6 @@ type localChange struct {
 	position *backuppb.Position
 }
 
-// quietLogger drops the informational messages of the scratch database.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
 // withHistory reads the changes that follow bases, of the rows that listRowSpans selects, and calls use. bases
 // are disjoint and in key order. It replaces scratchDirectory, and removes it afterwards.
 func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
@@ -94,14 +92,18 @@ func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Bas
 	if err != nil {
 		return err
 	}
-	options := &pebble.Options{FS: filesystem, DisableWAL: true, MemTableSize: scratchMemTableBytes, Logger: quietLogger{pebble.DefaultLogger}}
-	h.scratch, err = pebble.Open(scratchDirectory, options)
+	h.scratch, err = pebblestore.Open(pebblestore.Config{
+		FS: filesystem, Directory: scratchDirectory, CacheBytes: scratchCacheBytes, MemTableBytes: scratchMemTableBytes, Logger: slog.New(slog.DiscardHandler),
+	}, func(*pebblestore.Store) error { return nil })
 	if err != nil {
 		return fmt.Errorf("open the scratch database in %s: %w", scratchDirectory, err)
 	}
 	err = h.readLog(ctx)
 	if err == nil {
 		err = use(h)
+	}
+	if cause := h.scratch.Err(); cause != nil {
+		err = fmt.Errorf("sort the log in %s: %w", scratchDirectory, cause)
 	}
 	return errors.Join(err, h.scratch.Close(), filesystem.RemoveAll(scratchDirectory))
 }
@@ -143,7 +145,7 @@ func (h *history) addChangeSet(message []byte) error {
 		return err
 	}
 	h.addLinks(set)
-	writes := h.scratch.NewBatch()
+	writes := h.scratch.Database().NewBatch()
 	defer writes.Close()
 	for _, batch := range set.Batches {
 		newestMs := batch.FindNewestTimeMs()
@@ -154,7 +156,7 @@ func (h *history) addChangeSet(message []byte) error {
 			return err
 		}
 	}
-	return writes.Commit(pebble.NoSync)
+	return h.scratch.Commit(writes, pebble.NoSync)
 }
 
 func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) error {

@@ -2,13 +2,18 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
@@ -161,6 +166,32 @@ func TestOverlappingBatchesReportOnlyDeletedValues(t *testing.T) {
 		actual := findLastDeletions(t, slices.Concat(encodeChangeSets(random, changes), encodeChangeSets(random, changes), encodeChangeSets(random, changes)))
 		if !maps.Equal(actual, expected) {
 			t.Errorf("seed %d: the last deletions removed %q, expected %q", seed, actual, expected)
+		}
+	}
+}
+
+func TestHistoryFailsIfItsScratchDirectoryIsFull(t *testing.T) {
+	for _, suffix := range []string{".sst", ".log"} {
+		var isFull atomic.Bool
+		filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, suffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		base := &recoverypb.Base{Checkpoint: &backuppb.Manifest{}}
+		err := withHistory(t.Context(), baseReader{}, []*recoverypb.Base{base}, backup.IndexSchema.ListRowSpans, filesystem, "scratch", func(h *history) (err error) {
+			isFull.Store(true)
+			changes := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: []byte("o"), Value: make([]byte, 1<<20)})
+			for index := uint64(1); err == nil && index<<20 < 8*scratchMemTableBytes; index++ {
+				set := &backuppb.ChangeSet{Batches: []*backuppb.ChangeBatch{{Position: &backuppb.Position{Index: index}, Changes: changes}}}
+				message, _ := set.MarshalVT()
+				err = h.addChangeSet(message)
+			}
+			return err
+		})
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("withHistory returned %v after failed writes of %s files, expected ENOSPC", err, suffix)
 		}
 	}
 }

@@ -45,7 +45,7 @@ type rowMerger struct {
 
 // scanRows visits, in key order, each row of span that base or a later change has.
 func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span replication.Span, visit func(*rowState) error) error {
-	changes, err := h.scratch.NewIter(&pebble.IterOptions{LowerBound: appendEscapedKey(nil, span.Start), UpperBound: appendEscapedKey(nil, span.End)})
+	changes, err := h.scratch.Database().NewIter(&pebble.IterOptions{LowerBound: appendEscapedKey(nil, span.Start), UpperBound: appendEscapedKey(nil, span.End)})
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	if err == nil {
 		err = m.mergeRowsBefore(span.End)
 	}
-	return errors.Join(err, changes.Close())
+	return errors.Join(err, changes.Close(), h.scratch.Err())
 }
 
 // getOrder returns that of the change at the iterator.
