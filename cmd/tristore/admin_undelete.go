@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,7 +67,12 @@ func parsePastTime(text string, now time.Time) (time.Time, error) {
 	return parsed, nil
 }
 
-func undeleteObjects(command *cobra.Command, flags *adminFlags, client *recovery.Client, request recovery.UndeleteRequest) error {
+// undeleter is the part of recovery.Client that undeleteObjects uses.
+type undeleter interface {
+	Undelete(ctx context.Context, request recovery.UndeleteRequest, visit func(recovery.UndeletedObject)) (gaps []string, err error)
+}
+
+func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter, request recovery.UndeleteRequest) error {
 	verb := "restored"
 	if request.IsDryRun {
 		verb = "would restore"
@@ -96,12 +103,15 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client *recovery
 			fmt.Fprintln(command.OutOrStdout(), line)
 		}
 	})
-	if err != nil || outputErr != nil {
-		return cmp.Or(err, outputErr)
+	if err = cmp.Or(err, outputErr); err == nil {
+		fmt.Fprintf(command.ErrOrStderr(), "%s %d objects, skipped %d\n", verb, restoredCount, skippedCount)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "%s %d objects, skipped %d\n", verb, restoredCount, skippedCount)
 	if failedCount > 0 {
-		return fmt.Errorf("%d objects were not restored; the same command tries them again", failedCount)
+		err = errors.Join(err, fmt.Errorf("%d objects were not restored; the same command tries them again", failedCount))
 	}
-	return buildResultError(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
+	gapErr := buildResultError(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
+	if err != nil && gapErr != nil { // The exit status is that of err.
+		return fmt.Errorf("%w\n%s", err, gapErr.Error())
+	}
+	return cmp.Or(err, gapErr)
 }
