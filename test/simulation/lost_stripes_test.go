@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/internal/timing"
@@ -60,6 +61,9 @@ func (s *simulation) startLostStripeCheck(record []byte) {
 
 // checkStripeUnreferenced repeats searchReferences through random nodes until it has a result, or the test ends.
 func (s *simulation) checkStripeUnreferenced(extentID uint64, block uint32) error {
+	if cluster.IsRecoveryExtent(extentID) {
+		return s.recoveryExtents.checkStripeNeverDurable(extentID, block)
+	}
 	for {
 		if running := s.cluster.Node(rand.IntN(len(s.cluster.Config.Nodes))); running != nil && running.Index != nil {
 			err := searchReferences(s.t.Context(), running.Index, extentID, block)

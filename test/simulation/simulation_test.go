@@ -33,17 +33,18 @@ const collectionDuration = 17 * time.Second
 
 // simulation is one run of one schedule.
 type simulation struct {
-	t             *testing.T
-	cluster       *testcluster.Cluster
-	injector      *injector
-	workload      *workload
-	modelWorkload *apimodel.Workload
-	plan          *schedule
-	witnesses     witnessTracker
-	progress      checkProgress
-	clusterID     uint64
-	lossWindow    lossWindow
-	lostStripes   lostStripeChecks
+	t               *testing.T
+	cluster         *testcluster.Cluster
+	injector        *injector
+	workload        *workload
+	modelWorkload   *apimodel.Workload
+	plan            *schedule
+	witnesses       witnessTracker
+	progress        checkProgress
+	clusterID       uint64
+	lossWindow      lossWindow
+	lostStripes     lostStripeChecks
+	recoveryExtents recoveryExtentTracker
 }
 
 func TestSchedules(t *testing.T) {
@@ -108,6 +109,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s := &simulation{t: t, injector: newInjector(t), witnesses: witnessTracker{links: map[link]linkHistory{}}}
+	s.recoveryExtents.durableBlockCounts = map[uint64]uint32{}
 	options.Hook, options.Log = s.injector.reachPoint, logInspector{s}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
@@ -135,6 +137,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	defer stopOracle()
 	oracle.Go(func() { s.watchHealth(oracleContext) })
 	oracle.Go(func() { s.trackWitnesses(oracleContext) })
+	oracle.Go(func() { s.trackRecoveryExtents(oracleContext) })
 
 	var workloads sync.WaitGroup
 	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)

@@ -51,11 +51,8 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
-	period := state.QuarantinePeriod
-	if !cluster.IsRecoveryExtent(extentID) {
-		// The newest recovery point still refers to the extent if it lacks the relocation of its records.
-		period = max(period, cluster.MaxRecoveryPointAge)
-	}
+	// Until then, the newest recovery point may have the extent as sealed, or lack the relocation of its records.
+	period := max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)
 	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period), nil
 }
 
