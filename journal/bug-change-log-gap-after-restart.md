@@ -18,6 +18,7 @@ Changes that were not yet archived were only in memory. A reader sees a gap only
 From cluster version 5, every replica commits one record of the encoded changes with each apply batch, and deletes it once a leader has archived it.
 A link carries the time of a confirmed read, an idle range writes one each minute, and the recovery point is the minimum over all keys.
 If the records overflow their limit, the leader writes a link that shows the gap before it writes the checkpoint, and both commands print the interval.
+Below version 5 a restart still causes a gap, and the leader writes such a link too.
 
 Rejected without building them: the Raft log has commands, whose changes depend on rows that no longer exist; records on the leader alone are lost with one drive.
 

@@ -95,12 +95,25 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 			complete = reached
 		}
 	}
+	for _, gap := range gaps { // Without release.Release040, a link that only shows a gap has no time.
+		gap.EndMs = cmp.Or(gap.EndMs, h.findNextCheckpointMs(keys, reached.position))
+	}
 	if base.Position == nil && len(links) == 0 {
 		gaps = append(gaps, &backuppb.Gap{Span: keys})
 	} else if endMs := h.findTailGapEndMs(base, keys, reached.position); endMs != 0 {
 		gaps = append(gaps, &backuppb.Gap{Span: keys, StartMs: reached.timeMs, EndMs: endMs})
 	}
 	return complete, gaps
+}
+
+// findNextCheckpointMs returns the start of the first checkpoint of keys that includes position, or zero.
+func (h *history) findNextCheckpointMs(keys *backuppb.KeySpan, position *backuppb.Position) (startMs int64) {
+	for _, manifest := range h.manifests {
+		if manifest.Span.Overlaps(keys) && !position.IsAfter(manifest.Position) {
+			startMs = min(cmp.Or(startMs, manifest.StartMs), manifest.StartMs)
+		}
+	}
+	return startMs
 }
 
 // isContinuation reports whether a replay for undelete misses no deletion between reached and next. With

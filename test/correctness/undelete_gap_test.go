@@ -149,3 +149,22 @@ func TestUndeleteReportsNoGapAfterTheRecoveryOfAnIdleRange(t *testing.T) {
 		f.requireCompleteUndelete(since, nil)
 	})
 }
+
+// Below release.Release040 the restart loses the deletion, and the range has no later change that would show the gap.
+func TestUndeleteReportsTheGapOfARestartWithoutDurableChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureAtVersion(t, release.Release040-1)
+		_, deletionTime := f.deleteWithStalledLog()
+		time.Sleep(time.Second)
+		f.putObjects(0, "later", 1) // Its sync of the Raft log also syncs the applied deletion.
+		f.Shutdown(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.failReads()
+		f.WaitUntilReady()
+		time.Sleep(maxLostWrites)
+		if outcomes, gaps, err := f.undeleteSince(deletionTime.Add(-time.Second)); len(outcomes)+len(gaps) == 0 || err != nil {
+			t.Errorf("undelete gave no outcome, no gap and error %v, expected an outcome or a gap", err)
+		}
+	})
+}

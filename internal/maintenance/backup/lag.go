@@ -65,7 +65,7 @@ func (t *tracker) FindUnarchivedSinceMs(groupID uint64) int64 {
 	switch g := t.groups[groupID]; {
 	case g == nil:
 		return 0
-	case g.lacksChanges() || g.hasUnlinkedGap() && t.isDurable:
+	case g.lacksChanges() || g.hasUnlinkedGap():
 		return 1
 	case len(g.pending) > 0:
 		return max(1, cluster.DiscardFutureTime(g.pending[0].TimeMs, t.readClusterTime().UnixMilli()))

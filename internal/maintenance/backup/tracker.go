@@ -265,7 +265,10 @@ func (g *group) isFollowerOutdated() bool {
 
 // needsLink reports whether the next change set has a link of g.
 func (t *tracker) needsLink(g *group) bool {
-	return g.isSurvivor && g.hasUnarchivedChanges() || g.isLeader && (len(g.pending) > 0 || t.isDurable && (g.lacksChanges() || g.hasUnlinkedGap() || time.Since(g.linkTime) >= IdleLinkInterval))
+	if g.hasUnarchivedChanges() {
+		return g.isLeader || g.isSurvivor
+	}
+	return g.isLeader && (g.hasUnlinkedGap() || t.isDurable && time.Since(g.linkTime) >= IdleLinkInterval)
 }
 
 // selectGroups returns the IDs of the groups that match. The oldest checkpoint, which retains the most extents, is first.
