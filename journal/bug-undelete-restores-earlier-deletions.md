@@ -18,6 +18,9 @@ were archived, and logged them again with late times.
 From cluster version 5, a Raft entry carries the leader's cluster time, and each change has that of its entry. One time per batch would not suffice: a replica that
 catches up applies the entries of the whole outage in one batch. At any version, a new leader first asks the other voters what the log already has.
 
+The first version used the time of the proposal. Three tests that noted the time and deleted at once then missed that deletion, presumably through the error of the
+cluster time. The leader now adds half a round trip, which is when the entry reaches a quorum.
+
 ## Test
 
 `TestChangesKeepTheirTimeOnAReplicaThatAppliesThemLate`, at both versions. At version 5 the log is stalled, so the late replica is the only writer.

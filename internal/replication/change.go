@@ -27,7 +27,7 @@ const (
 type Change struct {
 	Kind       ChangeKind
 	Key, Value []byte
-	// TimeMs is what ChangeObserver.ReadProposalTimeMs has returned for its entry, and so is equal on all replicas.
+	// TimeMs is zero, or the commit time of its entry as the leader has estimated it. It is equal on all replicas.
 	TimeMs int64
 }
 

@@ -19,7 +19,7 @@ const (
 	entryKindCommands = 1
 	// entryKindHostCommand has a HostCommand as its body.
 	entryKindHostCommand = 2
-	// entryKindTimedCommands has the time of its proposal, and then the body of entryKindCommands.
+	// entryKindTimedCommands has its estimated commit time, and then the body of entryKindCommands.
 	entryKindTimedCommands = 3
 	entryHeaderLength      = 9
 	entryTimeLength        = 8
@@ -44,14 +44,14 @@ func makeCommandsHeader(proposalID uint64, timeMs int64, commandsLength int) []b
 	return binary.BigEndian.AppendUint64(makeEntryHeader(entryKindTimedCommands, proposalID, entryTimeLength+commandsLength), uint64(timeMs))
 }
 
-func hasProposalTime(data []byte) bool {
+func hasCommitTime(data []byte) bool {
 	return len(data) >= entryHeaderLength+entryTimeLength && data[0] == entryKindTimedCommands
 }
 
-// splitEntryData returns the time of the entry's proposal or zero, and what follows the header and that time.
+// splitEntryData returns the entry's estimated commit time or zero, and what follows the header and that time.
 func splitEntryData(data []byte) (timeMs int64, body []byte) {
 	body = data[min(len(data), entryHeaderLength):]
-	if hasProposalTime(data) {
+	if hasCommitTime(data) {
 		return int64(binary.BigEndian.Uint64(body)), body[entryTimeLength:]
 	}
 	return 0, body
@@ -60,7 +60,7 @@ func splitEntryData(data []byte) (timeMs int64, body []byte) {
 // hasApplicationCommands reports whether entry is empty or holds only application commands.
 func hasApplicationCommands(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal &&
-		(len(entry.Data) == 0 || hasProposalTime(entry.Data) || (len(entry.Data) >= entryHeaderLength && entry.Data[0] == entryKindCommands))
+		(len(entry.Data) == 0 || hasCommitTime(entry.Data) || (len(entry.Data) >= entryHeaderLength && entry.Data[0] == entryKindCommands))
 }
 
 func decodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID uint64, err error) {

@@ -11,6 +11,9 @@ import (
 // maxEntryBytes ends an entry; a larger command has an entry of its own.
 const maxEntryBytes = 256 << 10
 
+// maxCommitDelayEstimate keeps a recent stall of the peers from dating an entry long after its commit.
+const maxCommitDelayEstimate = 50 * time.Millisecond
+
 // proposal is an entry that this replica appended as leader and has not applied yet.
 type proposal struct {
 	id        uint64
@@ -59,13 +62,23 @@ func (r *replica) proposeCommands() {
 	r.queuedRequests = requests[count:]
 	p := r.newProposal()
 	p.callbacks = make([]func(any, error), count)
-	data := makeCommandsHeader(p.id, r.host.config.Observer.ReadProposalTimeMs(), bodyLength)
+	data := makeCommandsHeader(p.id, r.host.estimateCommitTimeMs(), bodyLength)
 	for i, request := range requests[:count] {
 		data = appendField(data, request.command)
 		p.callbacks[i] = request.onResult
 	}
 	r.host.metrics.commands.Add(float64(count))
 	r.submitProposal(p, func() error { return r.node.Propose(data) })
+}
+
+// estimateCommitTimeMs returns zero, or the time at which an entry that is proposed now reaches a quorum. That is half
+// a round trip from both the proposal and the acknowledgment, which allows for the error of the cluster time.
+func (h *Host) estimateCommitTimeMs() int64 {
+	timeMs := h.config.Observer.ReadProposalTimeMs()
+	if timeMs == 0 {
+		return 0
+	}
+	return timeMs + min(h.slowness.MedianRoundTrip()/2, maxCommitDelayEstimate).Milliseconds()
 }
 
 // proposeHostCommand proposes command; done may be nil.

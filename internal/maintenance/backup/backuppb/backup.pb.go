@@ -265,8 +265,8 @@ func (x *ChangeBatch) GetLaterTimes() []*ChangeTime {
 	return nil
 }
 
-// ChangeTime dates the changes of a batch from change_index on. The time of a change is that at which the leader
-// proposed its entry or, below cluster version 5, at which the writer applied it.
+// ChangeTime dates the changes of a batch from change_index on. The time of a change is the commit time that the
+// leader has estimated or, below cluster version 5, that at which the writer applied it.
 type ChangeTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChangeIndex   uint32                 `protobuf:"varint,1,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
