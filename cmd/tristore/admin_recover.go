@@ -123,6 +123,7 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 		err = errors.Join(err, writeJSON(&list, report.unindexed))
 		err = errors.Join(err, os.WriteFile(report.SalvagePath, list.Bytes(), 0o600))
 	}
+	err = cmp.Or(err, buildResultError(report.IsLogIncomplete(), exitWarning, "the cluster serves again, but parts of the log were missing"))
 	if flags.printJSON {
 		return errors.Join(err, writeJSON(command.OutOrStdout(), report))
 	}
@@ -162,8 +163,11 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 	if result.SurvivorCount > 0 {
 		fmt.Fprintf(output, "  %d key spans also have the entries of a surviving replica.\n", result.SurvivorCount)
 	}
+	for _, stripe := range result.UndecodableStripes {
+		fmt.Fprintf(output, "  WARNING: the log's %s is undecodable, so any write after the recovery point may be lost.\n", stripe)
+	}
 	for _, gap := range result.Gaps {
-		fmt.Fprintf(output, "  WARNING: the log has a gap, so earlier writes may be lost too, for the keys %s.\n", gap)
+		fmt.Fprintf(output, "  WARNING: the log has a gap, so writes may be lost for the keys %s.\n", gap)
 	}
 	if result.LostAccessKeyCount > 0 {
 		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. The control node's root key was installed.\n", result.LostAccessKeyCount)

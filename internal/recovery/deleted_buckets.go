@@ -55,6 +55,9 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 		if len(h.listDeletionGaps(nil)) > 0 {
 			u.gaps = append(u.gaps, "of any bucket that existed only during a gap in the log of control")
 		}
+		if err := u.reportUndecodableStripes(ctx, h); err != nil {
+			return err
+		}
 		// The state of a deleted row keeps its last value.
 		return h.scanRows(ctx, bases[0], state.GetBucketSpan(), func(row *rowState) error {
 			update := &clusterpb.MapUpdate{}

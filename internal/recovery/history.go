@@ -55,6 +55,8 @@ type history struct {
 	mutex     sync.Mutex // Guards the following fields while the log is read.
 	links     map[*recoverypb.Base]linkSet
 	localRows map[localRowID]localChange
+	// undecodable has the first such stripe of each extent of the log.
+	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
 	lastLegacyChangeMs int64
 	// lastPosition is nil, or the encoded position after which changes are ignored.
@@ -120,7 +122,13 @@ func visitExtents(ctx context.Context, inventory archive.Inventory, kind cluster
 
 func (h *history) readLog(ctx context.Context) error {
 	return visitExtents(ctx, h.inventory, h.schema.LogKind, func(ctx context.Context, shards []drive.Shard) error {
-		return backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, h.addChangeSet)
+		stripe, err := backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, h.addChangeSet)
+		if stripe != nil {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.undecodable = append(h.undecodable, *stripe)
+		}
+		return err
 	})
 }
 

@@ -39,6 +39,8 @@ type Result struct {
 	Point time.Time `json:"point,omitzero"`
 	// Gaps lists the keys and intervals of which the log lacks changes. None begins before Point.
 	Gaps []string `json:"gaps,omitempty"`
+	// UndecodableStripes lists the stripes of the log that may hold changes after Point, of any key.
+	UndecodableStripes []string `json:"undecodable_stripes,omitempty"`
 	// LostAccessKeyCount counts the access keys that the root key of the control node could not decrypt.
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
 }
@@ -51,6 +53,13 @@ type Report struct {
 	IsHeld bool `json:"held"`
 	// IndexPoint is the recovery point of the index in that recovery, or zero.
 	IndexPoint time.Time `json:"index_point,omitzero"`
+}
+
+// IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
+func (r Report) IsLogIncomplete() bool {
+	return slices.ContainsFunc([]*Result{r.Control, r.Index}, func(result *Result) bool {
+		return result != nil && len(result.Gaps)+len(result.UndecodableStripes) > 0
+	})
 }
 
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
@@ -238,7 +247,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if err := c.checkVoters(store, surveyed.isOpen, voterIDs); err != nil {
 		return nil, err
 	}
-	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
+	job := restoreJob{declared: declared, store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
 	if job.bases, err = surveyed.chooseBases(lost, found.manifests); err != nil {
 		return nil, err
 	}
@@ -306,7 +315,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if len(lost) == 0 {
 		return nil, err
 	}
-	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{}}
+	job := restoreJob{declared: declared, store: backup.IndexStore, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{}}
 	for _, cell := range clusterMap.Cells {
 		job.votersByCell[cell.Id] = cell.NodeIds
 		if err := c.checkVoters(job.store, job.surveyed.isOpen, cell.NodeIds); err != nil {
@@ -382,6 +391,7 @@ func addRecoveredSpans(header *clusterpb.Header, assignments []backup.Assignment
 
 // restoreJob is the recovery of the lost keys of one kind of store.
 type restoreJob struct {
+	declared     declaration
 	store        string
 	clusterMap   *cluster.Map
 	surveyed     surveys
@@ -404,12 +414,17 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
 	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))
 	storageNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *clusterpb.Node) bool { return running[member.Id] == nil })
+	awaitedDriveIDs := slices.DeleteFunc(slices.Collect(maps.Keys(job.clusterMap.Drives)), func(driveID uint64) bool {
+		nodeID := job.clusterMap.Drives[driveID].NodeId
+		return running[nodeID] != nil || c.isGone(job.declared, nodeID)
+	})
 	result := newResult(job.bases)
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for nodeID, request := range requests {
 		request.Store = job.store
 		request.StorageNodes = storageNodes
+		request.AwaitedDriveIds = awaitedDriveIDs
 		request.PlacementGroups = slices.Collect(maps.Values(job.clusterMap.Groups))
 		request.EpochFloor = job.epochFloor
 		calls.Go(func() error {
@@ -449,6 +464,7 @@ func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && (r.Point.IsZero() || point.Before(r.Point)) {
 		r.Point = point
 	}
+	r.UndecodableStripes = slices.Compact(slices.Sorted(slices.Values(append(r.UndecodableStripes, response.GetUndecodableStripes()...))))
 	for index, keys := range response.GetGaps() {
 		gap := &backuppb.Gap{Span: keys}
 		if index < len(response.GapIntervals) { // A node of release 0.3.0 reports no times.

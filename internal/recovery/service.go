@@ -66,10 +66,16 @@ type Store struct {
 	GetHost func() (*replication.Host, error)
 }
 
+// ControlReader provides the cluster map and the rows of extents.
+type ControlReader interface {
+	cluster.Source
+	GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
+}
+
 // Config configures a Service.
 type Config struct {
 	Transport *rpc.Transport
-	Source    cluster.Source
+	Source    ControlReader
 	Identity  *identity.Resolver
 	// FS and Directory locate the index directory.
 	FS        vfs.FS
@@ -199,6 +205,9 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		r.response.PointMs, r.response.GapIntervals = h.assessLog()
 		for _, gap := range r.response.GapIntervals {
 			r.response.Gaps = append(r.response.Gaps, gap.Span)
+		}
+		if err := r.checkUndecodableStripes(ctx, h); err != nil {
+			return err
 		}
 		// The rows of control depend on each other. The counter after a gap would hide the extents allocated in it.
 		if r.request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {

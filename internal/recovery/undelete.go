@@ -174,6 +174,9 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		for _, gap := range h.listDeletionGaps(u.found.manifests) {
 			u.gaps = append(u.gaps, formatGap(gap))
 		}
+		if err := u.reportUndecodableStripes(ctx, h); err != nil {
+			return err
+		}
 		return h.visitDeletedRows(ctx, u.request.Since, startKey)
 	})
 	return errors.Join(err, copies.Wait())

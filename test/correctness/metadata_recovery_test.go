@@ -119,12 +119,13 @@ func (f *fixture) requireNoSecretOnDrives(secret string) {
 	drives := f.Node(0).Drives
 	inventory := archive.ListInventory(f.t.Context(), drives, f.ListNodeIDs(f.ListNodes()...), f.Node(0).Control.Map().Header.ClusterId, 0, cluster.CatalogExtent, cluster.CheckpointExtent)
 	for extentID, shards := range inventory.Shards {
-		requireNoError(f.t, archive.ScanMessages(f.t.Context(), drives, shards, func(_ string, message []byte) error {
+		_, err := archive.ScanMessages(f.t.Context(), drives, shards, func(_ string, message []byte) error {
 			if bytes.Contains(message, []byte(secret)) {
 				return fmt.Errorf("extent %#x holds a secret in clear text", extentID)
 			}
 			return nil
-		}))
+		})
+		requireNoError(f.t, err)
 	}
 }
 

@@ -1,7 +1,6 @@
 package correctness
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
@@ -136,15 +134,7 @@ func TestUndeleteReportsNoGapAfterTheRecoveryOfAnIdleRange(t *testing.T) {
 		time.Sleep(2 * maxLostWrites)
 		since := time.Now()
 		f.Crash(f.ListNodes()...)
-		for _, filesystem := range f.listDrives() {
-			for _, entry := range filesystem.ListFiles() {
-				if isIndexLogFile(entry.Name) {
-					file, err := filesystem.Open(entry.Name, drivefs.ModeWrite)
-					requireNoError(t, err)
-					requireNoError(t, errors.Join(file.Truncate(0), file.Sync()))
-				}
-			}
-		}
+		f.truncateIndexLog(f.ListNodes()...)
 		f.loseAndRecoverMetadata(f.ListNodes()...)
 		f.requireCompleteUndelete(since, nil)
 	})

@@ -2,12 +2,14 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -36,6 +38,24 @@ func ReadRecoveryExtents(reader Reader, clusterMap *cluster.Map) (map[uint64]*cl
 		}
 	}
 	return rows, nil
+}
+
+// ReadArchivedExtent returns the row that extentID will have after FinishRecovery, or cluster.ErrExtentNotFound. An
+// extent that was allocated after the recovery point is open. getValue returns nil for an absent row.
+func ReadArchivedExtent(extentID uint64, getValue func(key []byte) ([]byte, error)) (*clusterpb.Extent, error) {
+	row := &clusterpb.Extent{Id: extentID}
+	if value, err := getValue(buildKey(prefixExtent, extentID)); value != nil || err != nil {
+		return row, errors.Join(err, row.UnmarshalVT(value))
+	}
+	counters := &controlpb.Counters{}
+	value, err := getValue([]byte{prefixCounters})
+	if err := errors.Join(err, counters.UnmarshalVT(value)); err != nil {
+		return nil, err
+	}
+	if cluster.GetExtentSequence(extentID) <= counters.LastExtentSequence {
+		return nil, cluster.ErrExtentNotFound
+	}
+	return row, nil
 }
 
 // Recovery completes the rows that a metadata recovery has restored.

@@ -26,6 +26,20 @@ const (
 // errEndOfExtent reports that no file has a stripe at a block.
 var errEndOfExtent = errors.New("the extent has no further stripe")
 
+// UndecodableStripe is a stripe of which too few of the given files have a valid unit.
+type UndecodableStripe struct {
+	ExtentID  uint64
+	Block     uint32
+	Geometry  erasure.Geometry
+	Available erasure.SlotSet
+	// IsAcknowledged reports that a later stripe exists. Otherwise its append may have been interrupted.
+	IsAcknowledged bool
+}
+
+func (s UndecodableStripe) String() string {
+	return fmt.Sprintf("stripe at block %d of extent %#x (found in slots %v)", s.Block, s.ExtentID, s.Available)
+}
+
 // shardFile caches the last read of one file.
 type shardFile struct {
 	drive.Shard
@@ -41,6 +55,8 @@ type extentReader struct {
 	drives *drive.Client
 	files  []*shardFile
 	block  uint32
+	// undecodable is the first stripe that could not be decoded, or nil.
+	undecodable *UndecodableStripe
 }
 
 func newExtentReader(drives *drive.Client, shards []drive.Shard, block uint32) *extentReader {
@@ -59,21 +75,22 @@ func ReadMessage(ctx context.Context, drives *drive.Client, shards []drive.Shard
 }
 
 // ScanMessages calls visit for each complete message of the extent whose files are shards. It skips the messages
-// that cannot be decoded. It fails if a file that could not be read might have changed that.
-func ScanMessages(ctx context.Context, drives *drive.Client, shards []drive.Shard, visit func(label string, message []byte) error) error {
+// that cannot be decoded, and returns the first undecodable stripe or nil. It fails if a file that could not be read
+// might have changed that.
+func ScanMessages(ctx context.Context, drives *drive.Client, shards []drive.Shard, visit func(label string, message []byte) error) (*UndecodableStripe, error) {
 	r := newExtentReader(drives, shards, 0)
 	for {
 		label, message, err := r.readMessage(ctx)
 		switch {
 		case errors.Is(err, errEndOfExtent):
-			return nil
+			return r.undecodable, nil
 		case errors.Is(err, format.ErrCorrupt):
 			continue
 		case err == nil:
 			err = visit(label, message)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
@@ -176,6 +193,9 @@ func (r *extentReader) readRecord(ctx context.Context) (format.Record, error) {
 		return format.Record{}, err
 	}
 	r.block += header.BlockCount
+	if r.undecodable != nil {
+		r.undecodable.IsAcknowledged = true
+	}
 	units, err := r.decodeDataUnits(ctx, header)
 	if err != nil {
 		return format.Record{}, fmt.Errorf("stripe at block %d of extent %#x: %w", header.StripeBlock, header.ExtentID, err)
@@ -205,6 +225,7 @@ func (r *extentReader) decodeDataUnits(ctx context.Context, header format.UnitHe
 		if failed, err := r.findFailures(); geometry.IsDecodable(available.Union(failed)) {
 			return nil, fmt.Errorf("%w: %w", extent.ErrUnavailable, err)
 		}
+		r.undecodable = cmp.Or(r.undecodable, &UndecodableStripe{ExtentID: header.ExtentID, Block: header.StripeBlock, Geometry: geometry, Available: available})
 		return nil, fmt.Errorf("%w: only slots %v have it", format.ErrCorrupt, available)
 	}
 	for slot := range missing.All() {

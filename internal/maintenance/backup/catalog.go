@@ -13,9 +13,8 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// ScanLabel calls visit for the messages with label in the extent whose files are shards. It refuses a label
-// that this release does not know.
-func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, label string, visit func(message []byte) error) error {
+// ScanLabel is archive.ScanMessages for the messages with label. It refuses a label that this release does not know.
+func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, label string, visit func(message []byte) error) (*archive.UndecodableStripe, error) {
 	return archive.ScanMessages(ctx, drives, shards, func(actual string, message []byte) error {
 		switch actual {
 		case label:
@@ -30,7 +29,7 @@ func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, 
 
 // ReadManifests returns the manifests in the catalog extent whose files are shards.
 func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Shard) (manifests []*backuppb.Manifest, err error) {
-	err = ScanLabel(ctx, drives, shards, ManifestLabel, func(message []byte) error {
+	_, err = ScanLabel(ctx, drives, shards, ManifestLabel, func(message []byte) error {
 		manifest := &backuppb.Manifest{}
 		manifests = append(manifests, manifest)
 		return manifest.UnmarshalVT(message)

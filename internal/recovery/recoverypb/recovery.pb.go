@@ -563,10 +563,11 @@ type RestoreRequest struct {
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Has the cluster ID, cell, generation and replicas of the new groups. The first replica is the receiver's.
 	Template        *replicationpb.Descriptor `protobuf:"bytes,2,opt,name=template,proto3" json:"template,omitempty"`
-	Bases           []*Base                   `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`                                            // Disjoint, in key order.
-	EpochFloor      uint64                    `protobuf:"varint,5,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`               // For the index.
-	StorageNodes    []*clusterpb.Node         `protobuf:"bytes,6,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`          // Those of the cluster file that answer.
-	PlacementGroups []*clusterpb.Group        `protobuf:"bytes,7,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"` // The restoration fails if too few drives of one answer.
+	Bases           []*Base                   `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`                                                        // Disjoint, in key order.
+	EpochFloor      uint64                    `protobuf:"varint,5,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`                           // For the index.
+	StorageNodes    []*clusterpb.Node         `protobuf:"bytes,6,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`                      // Those of the cluster file that answer.
+	PlacementGroups []*clusterpb.Group        `protobuf:"bytes,7,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"`             // The restoration fails if too few drives of one answer.
+	AwaitedDriveIds []uint64                  `protobuf:"fixed64,12,rep,packed,name=awaited_drive_ids,json=awaitedDriveIds,proto3" json:"awaited_drive_ids,omitempty"` // Their nodes do not answer, and are neither removed nor declared lost.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -643,6 +644,13 @@ func (x *RestoreRequest) GetPlacementGroups() []*clusterpb.Group {
 	return nil
 }
 
+func (x *RestoreRequest) GetAwaitedDriveIds() []uint64 {
+	if x != nil {
+		return x.AwaitedDriveIds
+	}
+	return nil
+}
+
 type RestoreResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	GroupCount         uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
@@ -650,6 +658,7 @@ type RestoreResponse struct {
 	PointMs            int64                  `protobuf:"varint,3,opt,name=point_ms,json=pointMs,proto3" json:"point_ms,omitempty"`                                      // Every change before this cluster time was recovered. Zero if unknown.
 	Gaps               []*backuppb.KeySpan    `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                            // The keys of which the log lacks changes that precede recovered ones.
 	GapIntervals       []*backuppb.Gap        `protobuf:"bytes,12,rep,name=gap_intervals,json=gapIntervals,proto3" json:"gap_intervals,omitempty"`                       // The same keys, with their times.
+	UndecodableStripes []string               `protobuf:"bytes,13,rep,name=undecodable_stripes,json=undecodableStripes,proto3" json:"undecodable_stripes,omitempty"`     // Those of the log that may hold changes after point_ms.
 	LostAccessKeyCount uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"` // Those that another root key had encrypted.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -716,6 +725,13 @@ func (x *RestoreResponse) GetGaps() []*backuppb.KeySpan {
 func (x *RestoreResponse) GetGapIntervals() []*backuppb.Gap {
 	if x != nil {
 		return x.GapIntervals
+	}
+	return nil
+}
+
+func (x *RestoreResponse) GetUndecodableStripes() []string {
+	if x != nil {
+		return x.UndecodableStripes
 	}
 	return nil
 }
@@ -1050,7 +1066,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vignores_log\x182 \x01(\bR\n" +
 	"ignoresLog\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xbb\x02\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xe7\x02\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -1058,14 +1074,16 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x05 \x01(\x04R\n" +
 	"epochFloor\x12;\n" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x16.tristore.cluster.NodeR\fstorageNodes\x12B\n" +
-	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroupsJ\x04\b\x04\x10\x05\"\x86\x02\n" +
+	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroups\x12*\n" +
+	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIdsJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x19\n" +
 	"\bpoint_ms\x18\x03 \x01(\x03R\apointMs\x12,\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x18.tristore.backup.KeySpanR\x04gaps\x129\n" +
-	"\rgap_intervals\x18\f \x03(\v2\x14.tristore.backup.GapR\fgapIntervals\x121\n" +
+	"\rgap_intervals\x18\f \x03(\v2\x14.tristore.backup.GapR\fgapIntervals\x12/\n" +
+	"\x13undecodable_stripes\x18\r \x03(\tR\x12undecodableStripes\x121\n" +
 	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\"\xaf\x01\n" +
 	"\x0fSurvivorRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +

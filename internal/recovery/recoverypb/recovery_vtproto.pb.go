@@ -278,6 +278,11 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		}
 		r.PlacementGroups = tmpContainer
 	}
+	if rhs := m.AwaitedDriveIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedDriveIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -319,6 +324,11 @@ func (m *RestoreResponse) CloneVT() *RestoreResponse {
 			}
 		}
 		r.GapIntervals = tmpContainer
+	}
+	if rhs := m.UndecodableStripes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UndecodableStripes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -799,6 +809,15 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			}
 		}
 	}
+	if len(this.AwaitedDriveIds) != len(that.AwaitedDriveIds) {
+		return false
+	}
+	for i, vx := range this.AwaitedDriveIds {
+		vy := that.AwaitedDriveIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -867,6 +886,15 @@ func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 			} else if !proto.Equal(p, q) {
 				return false
 			}
+		}
+	}
+	if len(this.UndecodableStripes) != len(that.UndecodableStripes) {
+		return false
+	}
+	for i, vx := range this.UndecodableStripes {
+		vy := that.UndecodableStripes[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1611,6 +1639,15 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AwaitedDriveIds) > 0 {
+		for iNdEx := len(m.AwaitedDriveIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AwaitedDriveIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedDriveIds)*8))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.PlacementGroups) > 0 {
 		for iNdEx := len(m.PlacementGroups) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.PlacementGroups[iNdEx]).(interface {
@@ -1737,6 +1774,15 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UndecodableStripes) > 0 {
+		for iNdEx := len(m.UndecodableStripes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UndecodableStripes[iNdEx])
+			copy(dAtA[i:], m.UndecodableStripes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndecodableStripes[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if len(m.GapIntervals) > 0 {
 		for iNdEx := len(m.GapIntervals) - 1; iNdEx >= 0; iNdEx-- {
@@ -2360,6 +2406,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.AwaitedDriveIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedDriveIds)*8)) + len(m.AwaitedDriveIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2403,6 +2452,12 @@ func (m *RestoreResponse) SizeVT() (n int) {
 			} else {
 				l = proto.Size(e)
 			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UndecodableStripes) > 0 {
+		for _, s := range m.UndecodableStripes {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3982,6 +4037,58 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AwaitedDriveIds = append(m.AwaitedDriveIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AwaitedDriveIds) == 0 {
+					m.AwaitedDriveIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AwaitedDriveIds = append(m.AwaitedDriveIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedDriveIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4192,6 +4299,38 @@ func (m *RestoreResponse) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndecodableStripes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndecodableStripes = append(m.UndecodableStripes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

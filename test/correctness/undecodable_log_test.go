@@ -1,0 +1,103 @@
+package correctness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// putAfterCopyOfSite writes objects in several intervals of the log. rollBack crashes the nodes of site 1, and
+// returns their data drives to the time before those writes.
+func (f *fixture) putAfterCopyOfSite() (keys []string, rollBack func()) {
+	time.Sleep(maxLostWrites)
+	copies := map[int]testcluster.Disks{}
+	for _, nodeIndex := range f.ListSite(1) {
+		copies[nodeIndex] = testcluster.Disks{Drives: f.CopyDisks(nodeIndex).Drives}
+	}
+	for round := range 3 {
+		keys = append(keys, f.putObjects(0, fmt.Sprint("round", round), 1)...)
+		time.Sleep(maxLostWrites / 2)
+	}
+	return keys, func() {
+		for nodeIndex, disks := range copies {
+			f.ReplaceDisks(nodeIndex, disks)
+		}
+	}
+}
+
+// Site 0 alone has the end of the log, because site 1 is rolled back and site 2 is stopped.
+func TestRecoveryRefusesOrReportsAnUndecodableLog(t *testing.T) {
+	t.Parallel()
+	for _, isSiteLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSiteLost=", isSiteLost), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+				keys, rollBack := f.putAfterCopyOfSite()
+				f.WipeIndexDisks(f.ListNodes()...)
+				rollBack()
+				f.Start(slices.Concat(f.ListSite(0), f.ListSite(1))...)
+				if report, err := f.recoverMetadata(); !strings.Contains(fmt.Sprint(err), "needs storage nodes that do not answer") {
+					t.Fatalf("recovered %+v with error %v, expected a refusal", report, err)
+				}
+				if !isSiteLost {
+					f.Start(f.ListSite(2)...)
+					if report, err := f.recoverMetadata(); err != nil || report.IsLogIncomplete() {
+						t.Fatalf("recovered %+v and %+v with error %v, expected a complete log", report.Control, report.Index, err)
+					}
+					f.requireKeys(0, keys, nil)
+					return
+				}
+				var lostNames []string
+				for _, nodeIndex := range f.ListSite(2) {
+					lostNames = append(lostNames, f.Config.Nodes[nodeIndex].Name)
+				}
+				client := f.NewRecoveryClient()
+				defer client.Close()
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+				defer cancel()
+				if report, err := client.Recover(ctx, lostNames...); err != nil || len(report.Index.UndecodableStripes) == 0 {
+					t.Errorf("recovered %+v with error %v, expected undecodable stripes", report.Index, err)
+				}
+			})
+		})
+	}
+}
+
+// truncateIndexLog empties the files of the log of the index on the drives of nodeIndexes.
+func (f *fixture) truncateIndexLog(nodeIndexes ...int) {
+	for _, nodeIndex := range nodeIndexes {
+		for _, filesystem := range f.Disks(nodeIndex).Drives {
+			for _, entry := range filesystem.ListFiles() {
+				if isIndexLogFile(entry.Name) {
+					file, err := filesystem.Open(entry.Name, drivefs.ModeWrite)
+					requireNoError(f.t, err)
+					requireNoError(f.t, errors.Join(file.Truncate(0), file.Sync()))
+				}
+			}
+		}
+	}
+}
+
+func TestUndeleteReportsAnUndecodableLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(2 * maxLostWrites)
+		since := time.Now().Add(-time.Second)
+		f.deleteKeys(keys)
+		time.Sleep(maxLostWrites)
+		f.truncateIndexLog(slices.Concat(f.ListSite(1), f.ListSite(2))...)
+		if outcomes, gaps, err := f.undeleteSince(since); len(gaps) == 0 || err != nil {
+			t.Errorf("undelete gave the outcomes %+v, no gap and error %v, expected a gap", outcomes, err)
+		}
+	})
+}
