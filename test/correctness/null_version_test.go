@@ -54,6 +54,7 @@ func TestUndeleteInSuspendedBucketKeepsTheNoncurrentNullVersion(t *testing.T) {
 		f.putVersions("key", "edited")
 		time.Sleep(time.Minute)
 		request := recovery.UndeleteRequest{Since: time.Now()}
+		time.Sleep(5 * time.Second)
 		f.putVersions("key", "-")
 		f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
 		time.Sleep(time.Minute)
