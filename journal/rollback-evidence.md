@@ -88,5 +88,5 @@ the release of a witnessed counter, and the absence of a peer that sends but rec
 - Copies of whole machines that were taken within about 2 s before their witnesses failed, and simultaneous copies of most
   running voters in two sites, look like a power loss. They are found only when an intact replica returns.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
-- A snapshot hides a fork that is more than 64 terms old, or that lies inside a repeated term.
+- A snapshot hides a fork that is more than 64 terms old.
 - The evidence protocol is tested, not model-checked.

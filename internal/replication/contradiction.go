@@ -30,6 +30,9 @@ func (r *replica) isContradicted() bool { return r.contradiction != "" }
 
 func (r *replica) hasProtectedLog() bool { return r.protectedIndex > r.hardState.commit }
 
+// getKeptIndex returns the last entry that the replica never discards.
+func (r *replica) getKeptIndex() uint64 { return max(r.hardState.commit, r.protectedIndex) }
+
 func (h *Host) protectLogs() {
 	for _, r := range h.replicaTable.ordered {
 		rolledBackCount := 0
@@ -55,7 +58,7 @@ func (r *replica) findConflict(nodeID uint32, position logPosition, proposalID u
 	if position.term == 0 {
 		return nil
 	}
-	keptIndex := max(r.hardState.commit, r.protectedIndex)
+	keptIndex := r.getKeptIndex()
 	kept := logPosition{keptIndex, r.log.findTerm(keptIndex)}
 	ownTerm := r.log.findTerm(position.index)
 	hasOtherTerm := position.index <= keptIndex && ownTerm != 0 && ownTerm != position.term
@@ -107,7 +110,12 @@ func (r *replica) handleLeaderConflict(reason string) {
 // checkSnapshotOffer reports whether the committed entries that offer names are free of conflicts, and marks r
 // as contradicted otherwise.
 func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
-	for _, position := range append(slices.Clip(offer.TermHistory.GetPositions()), offer.Applied) {
+	positions := append(slices.Clip(offer.TermHistory.GetPositions()), offer.Applied)
+	if conflict := r.log.compareTermHistory(positions, r.getKeptIndex()); conflict != nil {
+		r.markContradicted(fmt.Sprintf("node %d: %v", nodeID, conflict))
+		return false
+	}
+	for _, position := range positions {
 		if conflict := r.findConflict(nodeID, decodePosition(position), 0); conflict != nil {
 			r.markContradicted(conflict.Error())
 			return false

@@ -13,8 +13,6 @@ import (
 // logPosition identifies a log entry.
 type logPosition struct{ index, term uint64 }
 
-func (p logPosition) encode() *pb.LogPosition { return &pb.LogPosition{Index: p.index, Term: p.term} }
-
 func decodePosition(p *pb.LogPosition) logPosition { return logPosition{p.GetIndex(), p.GetTerm()} }
 
 type hardState struct{ term, vote, commit uint64 }

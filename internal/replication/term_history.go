@@ -1,16 +1,21 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // maxTermHistoryPositions covers the last 64 changes of the term.
-const maxTermHistoryPositions = 128
+const maxTermHistoryPositions = 3 * 64
 
 // extendTermHistory returns the term history of the entries up to lastIndex, which are committed. It
-// returns l.termHistory itself, which is immutable, if the term does not change in the untruncated ones.
+// returns l.termHistory itself, which is immutable, if the untruncated ones add no position.
+//
+// Besides the entries on both sides of a change, it lists the second entry of each term. Restored voters can start
+// the same term at the same index, and its first entry is empty. The second has a random proposal ID, so its
+// history digest identifies the term's leader.
 func (l *raftLog) extendTermHistory(lastIndex uint64) *pb.TermHistory {
 	known := l.termHistory.GetPositions()
 	firstIndex := l.truncated.index
@@ -19,13 +24,42 @@ func (l *raftLog) extendTermHistory(lastIndex uint64) *pb.TermHistory {
 	}
 	lastTerm := l.findTerm(lastIndex)
 	positions := slices.Clip(known)
-	for index := firstIndex; index < lastIndex && l.findTerm(index) != lastTerm; index++ {
-		if term, nextTerm := l.findTerm(index), l.findTerm(index+1); term != nextTerm {
-			positions = append(positions, logPosition{index, term}.encode(), logPosition{index + 1, nextTerm}.encode())
+	for index := firstIndex; index < lastIndex; index++ {
+		term := l.findTerm(index)
+		if term != l.findTerm(index+1) {
+			positions = append(positions, l.encodePosition(index), l.encodePosition(index+1))
+		} else if endsWithStartOfTerm(positions, index) {
+			positions = append(positions, l.encodePosition(index+1))
+		}
+		if term == lastTerm {
+			break
 		}
 	}
 	if len(positions) == len(known) {
 		return l.termHistory
 	}
 	return &pb.TermHistory{Positions: positions[max(0, len(positions)-maxTermHistoryPositions):]}
+}
+
+// endsWithStartOfTerm reports whether the last of positions is at index, and is the first entry of its term.
+func endsWithStartOfTerm(positions []*pb.LogPosition, index uint64) bool {
+	count := len(positions)
+	return count > 1 && positions[count-1].Index == index && positions[count-1].Term != positions[count-2].Term
+}
+
+// compareTermHistory returns an error if a log with positions cannot hold the local entries up to keptIndex.
+// It also covers the truncated ones. A history digest of 0 is unknown.
+func (l *raftLog) compareTermHistory(positions []*pb.LogPosition, keptIndex uint64) error {
+	for _, own := range l.extendTermHistory(keptIndex).GetPositions() {
+		if own.Index > keptIndex { // The history that came with a snapshot can be ahead of the log.
+			break
+		}
+		for _, other := range positions {
+			hasOtherDigest := own.Index == other.Index && own.HistoryDigest != 0 && other.HistoryDigest != 0 && own.HistoryDigest != other.HistoryDigest
+			if hasOtherDigest || other.Term != 0 && decodePosition(own).conflictsWith(decodePosition(other)) {
+				return fmt.Errorf("its entry %d of term %d and the local entry %d of term %d belong to different histories", other.Index, other.Term, own.Index, own.Term)
+			}
+		}
+	}
+	return nil
 }
