@@ -1,0 +1,71 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/test/knownissue"
+)
+
+const unavailableSymptom = `timeout while waiting until a leader serves key committed`
+
+func TestSurvivorRestartsWhileASiteAndAVoterAreDown(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "a")
+		c.requireConvergence(rootGroupID)
+		c.Crash(append(listSiteNodes(2), 4)...)
+		time.Sleep(evidenceDelay)
+		c.requireValue("absent", "")
+		c.Crash(5)
+		c.Start(5)
+		c.requireValue("committed", "a")
+	})
+}
+
+// Site 1 has recorded site 0 as absent, so it does not accept those voters as witnesses, although they are confirmed.
+func TestTwoIntactSitesServeAfterStaggeredCrashes(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "a")
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(0)...)
+		time.Sleep(2 * evidenceDelay)
+		c.Crash(listSiteNodes(1)...)
+		c.Start(listSiteNodes(0)...)
+		c.requireConvergence(rootGroupID)
+		c.Crash(listSiteNodes(2)...)
+		c.Start(listSiteNodes(1)...)
+		c.requireValue("committed", "a")
+	})
+}
+
+func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "old", expected "new"`})
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "old")
+		c.restoreWithoutWitness(func() { c.put("committed", "new") })
+		c.requireValue("committed", "new")
+	})
+}
+
+func TestSnapshotRevealsAForkThatIsOver64TermsOld(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `timeout while waiting until the replicas are contradicted`})
+	runCluster(t, clusterOptions{maxLogBytes: 8 << 10}, func(_ *testing.T, c *testCluster) {
+		c.restoreWithoutWitness(func() {
+			c.putMany("lost", 10, 1)
+			time.Sleep(evidenceDelay)
+			c.Crash(listSiteNodes(1)...)
+		})
+		for range 45 {
+			c.moveLeader(rootGroupID, 1)
+			c.put("key", "a")
+			c.moveLeader(rootGroupID, 4)
+			c.put("key", "b")
+		}
+		c.putMany("new", 10, 2000)
+		c.Network.Heal()
+		c.Start(listSiteNodes(1)...)
+		c.waitForContradiction(listSiteNodes(1)...)
+	})
+}
