@@ -153,6 +153,11 @@ func TestRowsDamagedBeforeUpgradeAreNeverServedOrCopied(t *testing.T) {
 }
 
 func TestChildOfUncomparedReplicaIsCompared(t *testing.T) {
+	t.Run("peers have the verdict of the parent", func(t *testing.T) { checkChildOfUncomparedReplica(t) })
+	t.Run("peers have restarted", func(t *testing.T) { checkChildOfUncomparedReplica(t, 1, 2, 3, 4, 6, 7, 8, 9) })
+}
+
+func checkChildOfUncomparedReplica(t *testing.T, restartedNodeIDs ...uint32) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.put("z", "a")
 		time.Sleep(time.Second)
@@ -161,6 +166,8 @@ func TestChildOfUncomparedReplicaIsCompared(t *testing.T) {
 		c.Start(1, 2, 3, 4, 6, 7, 8, 9)
 		c.requireValue("z", "a")
 		c.split(rootGroupID, makeChild(2, "m", 0))
+		c.Stop(restartedNodeIDs...)
+		c.Start(restartedNodeIDs...)
 		c.Start(5)
 		c.moveLeader(2, 5)
 		c.requireValue("z", "a")
