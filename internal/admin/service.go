@@ -30,6 +30,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/usagemeter"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/trace"
 )
@@ -61,8 +62,9 @@ type Config struct {
 	// Recorder provides the node's S3 requests.
 	Recorder *trace.Recorder
 	// IndexServer and ControlServer return the node's stores, or nil for one that is not open.
-	IndexServer   func() *indexserver.Server
-	ControlServer func() *controlserver.Server
+	IndexServer                func() *indexserver.Server
+	ControlServer              func() *controlserver.Server
+	IndexBackup, ControlBackup *backup.Service
 	// IsStopping reports whether the node has begun to shut down.
 	IsStopping func() bool
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -23,7 +24,7 @@ func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.Rep
 	if server == nil {
 		return nil, replication.ErrClosed
 	}
-	status, err := s.reportStore(server.Host(), request)
+	status, err := s.reportStore(server.Host(), s.IndexBackup.MeasureLags(), request)
 	if err == nil && len(request.Spans) == 0 {
 		usage := server.MeasureUsage()
 		status.Usage = &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons}
@@ -36,12 +37,14 @@ func (s *Service) reportControlStore(_ context.Context, request *replicationpb.R
 	if host == nil {
 		return nil, replication.ErrClosed
 	}
-	return s.reportStore(host, request)
+	return s.reportStore(host, s.ControlBackup.MeasureLags(), request)
 }
 
-func (s *Service) reportStore(host *replication.Host, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
+func (s *Service) reportStore(host *replication.Host, lag backup.Lag, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
 	report, err := host.Report(request)
-	status := &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}
+	status := &adminpb.StoreStatus{
+		Report: report, IsStopping: s.IsStopping(), LeaderRecoveryLagMs: lag.Leaders.Milliseconds(), ReplicaRecoveryLagMs: lag.Replicas.Milliseconds(),
+	}
 	for _, peer := range host.ListPeers() {
 		if !peer.IsLive {
 			status.SilentNodeIds = append(status.SilentNodeIds, peer.NodeID)

@@ -10,16 +10,29 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// getRecoveryLag returns zero for a node that is down, because it leads no group.
+// getRecoveryLag covers the groups that node leads. One that is down for control can still lead, and answer a survey.
 func (s *Snapshot) getRecoveryLag(node *clusterpb.Node) time.Duration {
-	if node.Down {
+	lagMs := max(s.IndexSurvey.stores[node.Id].GetLeaderRecoveryLagMs(), s.ControlSurvey.stores[node.Id].GetLeaderRecoveryLagMs())
+	if !node.Down {
+		lagMs = max(lagMs, s.heartbeats[node.Id].GetRecoveryLagMs())
+	}
+	return cluster.Duration(lagMs)
+}
+
+// findLeaderlessRecoveryLag covers all replicas while any key has no leader, and is otherwise zero.
+func (s *Survey) findLeaderlessRecoveryLag() (lag time.Duration) {
+	if len(s.FindUnservedSpans()) == 0 {
 		return 0
 	}
-	return cluster.Duration(s.heartbeats[node.Id].GetRecoveryLagMs())
+	for _, store := range s.stores {
+		lag = max(lag, cluster.Duration(store.ReplicaRecoveryLagMs))
+	}
+	return lag
 }
 
 func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 	status := adminapi.RecoveryStatus{Enabled: s.Supports(release.MetadataRecovery)}
+	status.PointAgeSeconds = max(s.IndexSurvey.findLeaderlessRecoveryLag(), s.ControlSurvey.findLeaderlessRecoveryLag()).Seconds()
 	for _, node := range s.Nodes {
 		status.PointAgeSeconds = max(status.PointAgeSeconds, s.getRecoveryLag(node).Seconds())
 	}

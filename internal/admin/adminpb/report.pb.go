@@ -32,8 +32,11 @@ type StoreStatus struct {
 	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The nodes whose stores share a group with this one, and have been silent for about a second. Empty before release 0.4.0.
 	SilentNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fields of backup.Lag. Release 0.3.0 reports only the first, in its heartbeats.
+	LeaderRecoveryLagMs  int64 `protobuf:"varint,10,opt,name=leader_recovery_lag_ms,json=leaderRecoveryLagMs,proto3" json:"leader_recovery_lag_ms,omitempty"`
+	ReplicaRecoveryLagMs int64 `protobuf:"varint,11,opt,name=replica_recovery_lag_ms,json=replicaRecoveryLagMs,proto3" json:"replica_recovery_lag_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -92,6 +95,20 @@ func (x *StoreStatus) GetSilentNodeIds() []uint32 {
 		return x.SilentNodeIds
 	}
 	return nil
+}
+
+func (x *StoreStatus) GetLeaderRecoveryLagMs() int64 {
+	if x != nil {
+		return x.LeaderRecoveryLagMs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReplicaRecoveryLagMs() int64 {
+	if x != nil {
+		return x.ReplicaRecoveryLagMs
+	}
+	return 0
 }
 
 type IndexUsage struct {
@@ -212,13 +229,16 @@ var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\n" +
-	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\xc3\x01\n" +
+	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\xaf\x02\n" +
 	"\vStoreStatus\x129\n" +
 	"\x06report\x18\x01 \x01(\v2!.tristore.replication.StoreReportR\x06report\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.tristore.admin.IndexUsageR\x05usage\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
 	"isStopping\x12&\n" +
-	"\x0fsilent_node_ids\x18\x04 \x03(\rR\rsilentNodeIds\"\x88\x02\n" +
+	"\x0fsilent_node_ids\x18\x04 \x03(\rR\rsilentNodeIds\x123\n" +
+	"\x16leader_recovery_lag_ms\x18\n" +
+	" \x01(\x03R\x13leaderRecoveryLagMs\x125\n" +
+	"\x17replica_recovery_lag_ms\x18\v \x01(\x03R\x14replicaRecoveryLagMs\"\x88\x02\n" +
 	"\n" +
 	"IndexUsage\x12\x1d\n" +
 	"\n" +

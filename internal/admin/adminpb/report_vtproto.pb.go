@@ -29,6 +29,8 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r := new(StoreStatus)
 	r.Usage = m.Usage.CloneVT()
 	r.IsStopping = m.IsStopping
+	r.LeaderRecoveryLagMs = m.LeaderRecoveryLagMs
+	r.ReplicaRecoveryLagMs = m.ReplicaRecoveryLagMs
 	if rhs := m.Report; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *replicationpb.StoreReport
@@ -131,6 +133,12 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 			return false
 		}
 	}
+	if this.LeaderRecoveryLagMs != that.LeaderRecoveryLagMs {
+		return false
+	}
+	if this.ReplicaRecoveryLagMs != that.ReplicaRecoveryLagMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -232,6 +240,16 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicaRecoveryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaRecoveryLagMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LeaderRecoveryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRecoveryLagMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.SilentNodeIds) > 0 {
 		var pksize2 int
@@ -441,6 +459,12 @@ func (m *StoreStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LeaderRecoveryLagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRecoveryLagMs))
+	}
+	if m.ReplicaRecoveryLagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaRecoveryLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -690,6 +714,44 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentNodeIds", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRecoveryLagMs", wireType)
+			}
+			m.LeaderRecoveryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRecoveryLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaRecoveryLagMs", wireType)
+			}
+			m.ReplicaRecoveryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaRecoveryLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

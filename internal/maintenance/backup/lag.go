@@ -6,16 +6,29 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 )
 
-// MeasureLag returns the longest time for which a change of a led group has been outside a verified recovery point.
-func (s *Service) MeasureLag() (lag time.Duration) {
+// Lag is the longest time for which a change on one store has been outside a verified recovery point.
+type Lag struct {
+	// Leaders covers the groups that the store leads.
+	Leaders time.Duration
+	// Replicas covers all its replicas. It matters only while a group has no leader, because a follower that is cut
+	// off does not learn what its leader has written.
+	Replicas time.Duration
+}
+
+// MeasureLag returns Lag.Leaders.
+func (s *Service) MeasureLag() time.Duration { return s.MeasureLags().Leaders }
+
+// MeasureLags returns zero while the store is closed.
+func (s *Service) MeasureLags() (lag Lag) {
 	host := s.runningHost.Load()
 	if host == nil {
-		return 0
+		return Lag{}
 	}
 	for groupID, groupLag := range s.measureGroupLags() {
+		lag.Replicas = max(lag.Replicas, groupLag)
 		// The leaders of the tracker are as old as the last write of the log.
 		if status, _ := host.Status(groupID); status.IsLeader {
-			lag = max(lag, groupLag)
+			lag.Leaders = max(lag.Leaders, groupLag)
 		}
 	}
 	return lag

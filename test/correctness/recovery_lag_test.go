@@ -1,0 +1,40 @@
+package correctness
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
+)
+
+// In both cases, a deletion is only on the replicas of its range, and control keeps its quorum.
+func TestStatusReportsTheAgeOfUnarchivedChanges(t *testing.T) {
+	t.Parallel()
+	const gatewayIndex = 0
+	for name, injectFault := range map[string]func(f *fixture, voters []int){
+		"control has marked the leader down": func(f *fixture, voters []int) {
+			f.Network.Partition(f.ListNodeIDs(voters...), f.ListNodeIDs(f.listReplicaHolders(node.ControlStoreDirectory)...))
+		},
+		"the range has no leader": func(f *fixture, voters []int) { f.Kill(voters[:5]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				controlRoles := []config.Role{config.RoleControl, config.RoleStorage}
+				indexRoles := []config.Role{config.RoleIndex}
+				f := newFixtureWithRoles(t, []config.Role{config.RoleGateway}, controlRoles, controlRoles, controlRoles, indexRoles, indexRoles, indexRoles)
+				_, deletionTime := f.deleteWithStalledLog()
+				time.Sleep(time.Second)
+				injectFault(f, f.listReplicaHolders(node.IndexStoreDirectory))
+				time.Sleep(3 * maxLostWrites)
+				expectedAge := time.Since(deletionTime) - time.Second
+				status, err := callAdmin(f, gatewayIndex, adminapi.GetStatus, adminapi.Empty{})
+				if err != nil || status.Recovery.PointAgeSeconds < expectedAge.Seconds() {
+					t.Errorf("the recovery status is %+v with error %v, expected an age of at least %v", status.Recovery, err, expectedAge)
+				}
+			})
+		})
+	}
+}
