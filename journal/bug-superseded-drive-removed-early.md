@@ -22,4 +22,5 @@ The removal now has the condition of a drained drive: the drive is not the forme
 
 ## Cost
 
-`DRIVE_FAILED` lasts until the rebuild ends.
+`tristore admin drives` lists the old drive until the rebuild and any waiting seal have ended. At first `DRIVE_FAILED` lasted as long,
+although its remedy had been applied, and two tests of long outages failed. The finding now ends with the replacement, as before.

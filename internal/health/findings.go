@@ -144,7 +144,9 @@ func addNodeFindings(findings *findingList, node adminapi.Node, isSiteUnavailabl
 	}
 	findings.addIf(node.StoreFailure != "", storeFailed, "%s: %s", node.Name, node.StoreFailure)
 	for _, drive := range node.Drives {
-		findings.addIf(drive.State == stateFailed, driveFailed, "%s:%s (%s)", node.Name, drive.Path, cmp.Or(drive.Failure, "no longer reported"))
+		// The map keeps a replaced drive while it may hold needed shards, which other findings and the guards report.
+		isReplaced := drive.SlotCount == 0 && slices.ContainsFunc(node.Drives, func(other adminapi.Drive) bool { return other.Path == drive.Path && other.State == stateActive })
+		findings.addIf(drive.State == stateFailed && !isReplaced, driveFailed, "%s:%s (%s)", node.Name, drive.Path, cmp.Or(drive.Failure, "no longer reported"))
 		findings.addIf(drive.State == stateRejected, driveRejected, "%s:%s (%s)", node.Name, drive.Path, drive.Failure)
 		findings.addIf(drive.Online && drive.Slow, driveSlow, "%s:%s", node.Name, drive.Path)
 		findings.addIf(drive.Online && drive.Full, driveFull, "%s:%s", node.Name, drive.Path)

@@ -12,6 +12,7 @@ import (
 
 // The values of adminapi.Node.State and adminapi.Drive.State.
 const (
+	stateActive   = "active"
 	stateDraining = "draining"
 	stateFailed   = "failed"
 	stateRemoved  = "removed"
