@@ -27,12 +27,25 @@ func CheckGeneration(reported, known uint64) error {
 	return nil
 }
 
-// ChooseFirstGeneration returns the generation of a new placement group. A recovery of control may have fenced a
-// group with the same ID, whose creation it lost.
-func (m *Map) ChooseFirstGeneration() uint64 {
-	var generation uint64
+// FindHighestGeneration returns that of the placement groups.
+func (m *Map) FindHighestGeneration() (generation uint64) {
 	for _, group := range m.Groups {
 		generation = max(generation, group.Generation)
 	}
+	return generation
+}
+
+// ChooseFirstGeneration returns the generation of a new placement group. A recovery of control may have fenced a
+// group with the same ID, whose creation it lost.
+func (m *Map) ChooseFirstGeneration() uint64 {
+	generation := m.FindHighestGeneration()
 	return generation - generation%RecoveryAdvance + 1
+}
+
+// GetFencedIncarnation returns that of the last recovered span, or zero. It rises with each recovery of the index.
+func (m *Map) GetFencedIncarnation() uint64 {
+	if spans := m.Header.GetRecoveredSpans(); len(spans) > 0 {
+		return spans[len(spans)-1].Incarnation
+	}
+	return 0
 }

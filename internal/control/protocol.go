@@ -58,6 +58,8 @@ var (
 	ErrWithdrawn = rpc.NewError(511, "certificate withdrawn")
 	// ErrUnsupportedVersion reports a binary that cannot run at the cluster version.
 	ErrUnsupportedVersion = rpc.NewError(512, "unsupported cluster version")
+	// ErrOutdated reports a control group whose stores are older than the rest of the cluster.
+	ErrOutdated = rpc.NewError(530, "control is outdated")
 
 	// ErrNotLeader reports a request that reached a server other than the leader.
 	ErrNotLeader = rpc.NewError(500, "not the control leader")

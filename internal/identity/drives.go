@@ -60,6 +60,16 @@ func (r *Resolver) readDrives() (clusterIDs map[string]uint64, err error) {
 	return clusterIDs, err
 }
 
+// GetFencedGeneration returns the highest group generation that was fenced on a drive of the node's cluster when it was last read.
+func (r *Resolver) GetFencedGeneration() (generation uint64) {
+	for _, probe := range r.drives {
+		if origin := probe.origin.Load(); origin != nil && origin.ClusterID == r.ClusterID() {
+			generation = max(generation, origin.FencedGeneration)
+		}
+	}
+	return generation
+}
+
 // checkRecoveryFence refuses a whole map from before a metadata recovery that has fenced one of the node's drives.
 func (r *Resolver) checkRecoveryFence(m *clusterpb.MapUpdate) error {
 	var generation uint64

@@ -161,14 +161,14 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 
 func (c *Client) callStore(destinationID, relayToID uint32, operations []*operation, timeout time.Duration, handleResponse func(*indexpb.Response, rpc.Payload, error)) {
 	if operations[0].mutation == nil {
-		request := buildReadBatch(operations)
+		request := c.buildReadBatch(operations)
 		request.RelayToNodeId = relayToID
 		indexpb.ReadMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 		return
 	}
 	request := &indexpb.WriterBatch{
 		WriterId: c.config.WriterID, Watermark: c.sequences.getWatermark(), Mutations: make([]*indexpb.Mutation, len(operations)),
-		RelayToNodeId: relayToID,
+		RelayToNodeId: relayToID, FencedIncarnation: c.config.Source.Map().GetFencedIncarnation(),
 	}
 	for i, op := range operations {
 		request.Mutations[i] = op.mutation
@@ -176,8 +176,8 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 	indexpb.MutateMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 }
 
-func buildReadBatch(operations []*operation) *indexpb.ReadBatch {
-	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations))}
+func (c *Client) buildReadBatch(operations []*operation) *indexpb.ReadBatch {
+	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), FencedIncarnation: c.config.Source.Map().GetFencedIncarnation()}
 	for i, op := range operations {
 		request.Reads[i] = op.read
 	}

@@ -197,7 +197,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 		finish()
 		return
 	}
-	request := buildReadBatch(operations)
+	request := c.buildReadBatch(operations)
 	request.AllowsFollower = true
 	timeout := min(minLocalTimeout+localTimeoutFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
 	sendTime := time.Now()

@@ -45,17 +45,18 @@ func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
 }
 
 // RetireSuperseded stops the replicas of an earlier incarnation that overlap successor. They ask its voters for
-// the proof that lets them delete their rows. It does not block.
+// the proof that lets them delete their rows. It returns when they are stopped, or the host is.
 func (h *Host) RetireSuperseded(successor *Descriptor) {
-	h.inbox.postTask(func() {
+	_, _ = callOnLoop(h, func() (struct{}, error) {
 		position, _ := h.replicaTable.search(successor.StartKey)
 		for _, r := range h.replicaTable.ordered[max(position-1, 0):] {
 			if r.descriptor.Overlaps(successor) {
 				r.retireIfSuperseded(successor)
 			} else if bytes.Compare(r.startKey, successor.StartKey) > 0 {
-				return
+				break
 			}
 		}
+		return struct{}{}, nil
 	})
 }
 

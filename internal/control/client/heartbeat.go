@@ -30,8 +30,8 @@ func (c *Client) HeartbeatError() error {
 	return c.heartbeatError
 }
 
-// Refusal returns the error with which the leader has withdrawn the node's authority or refused its binary,
-// until it accepts a heartbeat again. The node serves no client meanwhile.
+// Refusal returns the error with which the leader has withdrawn the node's authority, refused its binary or reported
+// itself as outdated, until it accepts a heartbeat again. The node serves no client meanwhile.
 func (c *Client) Refusal() error {
 	if refusal := c.refusal.Load(); refusal != nil {
 		return *refusal
@@ -74,7 +74,7 @@ func (c *Client) recordHeartbeatResult(err error) {
 	previous := c.heartbeatError
 	c.heartbeatError = err
 	c.mutex.Unlock()
-	if err == nil || errors.Is(err, control.ErrWithdrawn) || errors.Is(err, control.ErrUnsupportedVersion) {
+	if err == nil || errors.Is(err, control.ErrWithdrawn) || errors.Is(err, control.ErrUnsupportedVersion) || errors.Is(err, control.ErrOutdated) {
 		c.refusal.Store(&err)
 	}
 	isRefusal := func(err error) bool { return isPermanentError(err) || errors.Is(err, control.ErrWithdrawn) }
@@ -96,6 +96,9 @@ func (c *Client) sendHeartbeat() error {
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
 	if c.config.Node.Roles.GetStorage() && m.Supports(release.Release040) {
 		request.Partitioned = c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())
+	}
+	if m.Version == 0 {
+		request.FencedGeneration = c.config.Identity.GetFencedGeneration()
 	}
 	// After a failure the cached map proves no registration: a recovery of control may have lost it.
 	if known := m.Nodes[c.config.Node.Id]; c.HeartbeatError() != nil || !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {

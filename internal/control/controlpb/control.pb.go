@@ -904,8 +904,9 @@ type HeartbeatRequest struct {
 	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
 	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
-	RecoveryLagMs  int64                      `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
-	ErasureReports []*clusterpb.ErasureReport `protobuf:"bytes,30,rep,name=erasure_reports,json=erasureReports,proto3" json:"erasure_reports,omitempty"`
+	RecoveryLagMs    int64                      `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
+	ErasureReports   []*clusterpb.ErasureReport `protobuf:"bytes,30,rep,name=erasure_reports,json=erasureReports,proto3" json:"erasure_reports,omitempty"`
+	FencedGeneration uint64                     `protobuf:"varint,50,opt,name=fenced_generation,json=fencedGeneration,proto3" json:"fenced_generation,omitempty"` // Without a map: the highest group generation that a drive of the node has fenced.
 	// With node: the site names of the sender's cluster file, which node.site indexes. Empty before release 0.4.0.
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
@@ -1042,6 +1043,13 @@ func (x *HeartbeatRequest) GetErasureReports() []*clusterpb.ErasureReport {
 		return x.ErasureReports
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetFencedGeneration() uint64 {
+	if x != nil {
+		return x.FencedGeneration
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetSiteNames() []string {
@@ -1654,7 +1662,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x96\x06\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xc3\x06\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1673,7 +1681,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
 	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
 	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\x12H\n" +
-	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\x12\x1d\n" +
+	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\x12+\n" +
+	"\x11fenced_generation\x182 \x01(\x04R\x10fencedGeneration\x12\x1d\n" +
 	"\n" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +

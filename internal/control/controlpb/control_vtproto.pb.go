@@ -353,6 +353,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Contradiction = m.Contradiction
 	r.IndexMountPoint = m.IndexMountPoint
 	r.RecoveryLagMs = m.RecoveryLagMs
+	r.FencedGeneration = m.FencedGeneration
 	r.CertificateIssuedMs = m.CertificateIssuedMs
 	r.WallClockStepNs = m.WallClockStepNs
 	r.Partitioned = m.Partitioned
@@ -1225,6 +1226,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.WallClockStepNs != that.WallClockStepNs {
+		return false
+	}
+	if this.FencedGeneration != that.FencedGeneration {
 		return false
 	}
 	if this.Partitioned != that.Partitioned {
@@ -2342,6 +2346,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.FencedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WallClockStepNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.WallClockStepNs)<<1)^uint64((m.WallClockStepNs>>63))))
 		i--
@@ -3426,6 +3437,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.WallClockStepNs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.WallClockStepNs))
+	}
+	if m.FencedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencedGeneration))
 	}
 	if m.Partitioned {
 		n += 3
@@ -5851,6 +5865,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.WallClockStepNs = int64(v)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedGeneration", wireType)
+			}
+			m.FencedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Partitioned", wireType)

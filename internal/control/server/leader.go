@@ -32,6 +32,7 @@ type leader struct {
 	confirmationTime atomic.Pointer[time.Time]
 
 	sequenceCheck sequenceCheck
+	witnesses     witnessTable
 
 	updates         control.UpdateCache
 	updateAdmission updateAdmission

@@ -38,6 +38,9 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 			}
 			return response, err
 		}
+		if failure := leader.witnesses.failure.Load(); failure != nil {
+			return response, *failure
+		}
 		return handler(leader, ctx, request)
 	})
 }
@@ -81,6 +84,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if err := l.authorizeHeartbeat(m, rpc.IdentityFromContext(ctx), request); err != nil {
 		return nil, err
 	}
+	if err := l.recordWitness(m, nodeID, request); err != nil {
+		return nil, err
+	}
 	if nodeID != pki.AdminNodeID { // An administrator's program gets maps and the time, and is no node.
 		l.timeSource.recordHeartbeat(m, nodeID, request)
 		if l.liveness.recordHeartbeat(nodeID, request) {
@@ -107,6 +113,9 @@ func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion ui
 		return &controlpb.MapResponse{}, err
 	}
 	response := &controlpb.MapResponse{Version: m.Version}
+	if baseVersion == 0 && l.witnesses.isFirstMapWithheld(m, nodeID) {
+		return response, nil
+	}
 	if l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
 		response.MapUpdate = update
 	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion, hasSecrets); source != nil {

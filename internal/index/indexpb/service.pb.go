@@ -1114,13 +1114,14 @@ func (x *PartVersion) GetVersionId() uint64 {
 
 // WriterBatch is mutations of one writer.
 type WriterBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	Watermark     uint64                 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"` // The writer no longer waits for any sequence below it.
-	Mutations     []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	RelayToNodeId uint32                 `protobuf:"varint,4,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // The store passes the batch to this node, which the client cannot reach.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	WriterId          uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	Watermark         uint64                 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"` // The writer no longer waits for any sequence below it.
+	Mutations         []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	RelayToNodeId     uint32                 `protobuf:"varint,4,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`          // The store passes the batch to this node, which the client cannot reach.
+	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // That of the client's map. A store that has not applied this fence serves nothing.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriterBatch) Reset() {
@@ -1177,6 +1178,13 @@ func (x *WriterBatch) GetMutations() []*Mutation {
 func (x *WriterBatch) GetRelayToNodeId() uint32 {
 	if x != nil {
 		return x.RelayToNodeId
+	}
+	return 0
+}
+
+func (x *WriterBatch) GetFencedIncarnation() uint64 {
+	if x != nil {
+		return x.FencedIncarnation
 	}
 	return 0
 }
@@ -1326,12 +1334,13 @@ func (x *Read) GetIncludesTags() bool {
 }
 
 type ReadBatch struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Reads          []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
-	RelayToNodeId  uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // As in WriterBatch.
-	AllowsFollower bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`  // A store that does not lead serves the reads too. Needs release.QuorumReads.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Reads             []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	RelayToNodeId     uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`          // As in WriterBatch.
+	AllowsFollower    bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`           // A store that does not lead serves the reads too. Needs release.QuorumReads.
+	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // As in WriterBatch.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadBatch) Reset() {
@@ -1383,6 +1392,13 @@ func (x *ReadBatch) GetAllowsFollower() bool {
 		return x.AllowsFollower
 	}
 	return false
+}
+
+func (x *ReadBatch) GetFencedIncarnation() uint64 {
+	if x != nil {
+		return x.FencedIncarnation
+	}
+	return 0
 }
 
 type Result struct {
@@ -2668,12 +2684,13 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vPartVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x02 \x01(\x06R\tversionId\"\xa9\x01\n" +
+	"version_id\x18\x02 \x01(\x06R\tversionId\"\xd8\x01\n" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
-	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\xb5\x05\n" +
+	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\x12-\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xb5\x05\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -2702,11 +2719,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
 	"\fBUCKET_STATE\x10\b\x12\x11\n" +
 	"\rLIST_VERSIONS\x10\x10B\x17\n" +
-	"\x15_below_version_number\"\x89\x01\n" +
+	"\x15_below_version_number\"\xb8\x01\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
 	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\x12'\n" +
-	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"\xb8\x01\n" +
+	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\x12-\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xb8\x01\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +

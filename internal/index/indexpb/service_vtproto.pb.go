@@ -287,6 +287,7 @@ func (m *WriterBatch) CloneVT() *WriterBatch {
 	r.WriterId = m.WriterId
 	r.Watermark = m.Watermark
 	r.RelayToNodeId = m.RelayToNodeId
+	r.FencedIncarnation = m.FencedIncarnation
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -364,6 +365,7 @@ func (m *ReadBatch) CloneVT() *ReadBatch {
 	r := new(ReadBatch)
 	r.RelayToNodeId = m.RelayToNodeId
 	r.AllowsFollower = m.AllowsFollower
+	r.FencedIncarnation = m.FencedIncarnation
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -1241,6 +1243,9 @@ func (this *WriterBatch) EqualVT(that *WriterBatch) bool {
 	if this.RelayToNodeId != that.RelayToNodeId {
 		return false
 	}
+	if this.FencedIncarnation != that.FencedIncarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1339,6 +1344,9 @@ func (this *ReadBatch) EqualVT(that *ReadBatch) bool {
 		return false
 	}
 	if this.AllowsFollower != that.AllowsFollower {
+		return false
+	}
+	if this.FencedIncarnation != that.FencedIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2820,6 +2828,11 @@ func (m *WriterBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIncarnation))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.RelayToNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayToNodeId))
 		i--
@@ -3020,6 +3033,11 @@ func (m *ReadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIncarnation))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.AllowsFollower {
 		i--
@@ -4545,6 +4563,9 @@ func (m *WriterBatch) SizeVT() (n int) {
 	if m.RelayToNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayToNodeId))
 	}
+	if m.FencedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4620,6 +4641,9 @@ func (m *ReadBatch) SizeVT() (n int) {
 	}
 	if m.AllowsFollower {
 		n += 2
+	}
+	if m.FencedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6844,6 +6868,25 @@ func (m *WriterBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedIncarnation", wireType)
+			}
+			m.FencedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7380,6 +7423,25 @@ func (m *ReadBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsFollower = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedIncarnation", wireType)
+			}
+			m.FencedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

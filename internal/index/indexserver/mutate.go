@@ -29,6 +29,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		request.RelayToNodeId = 0
 		return relay(ctx, s, indexpb.MutateMethod, leaderID, request, request.Mutations), nil
 	}
+	if request.FencedIncarnation > s.fencedIncarnation.Load() {
+		return newResponse(len(request.Mutations)), nil
+	}
 	response := newResponse(len(request.Mutations))
 	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Mutations)
 	if len(request.Mutations) == 1 && len(shares) == 1 && isRangeChange(request.Mutations[0]) {

@@ -18,6 +18,9 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 		request.RelayToNodeId = 0
 		return relay(ctx, s, indexpb.ReadMethod, leaderID, request, request.Reads), nil
 	}
+	if request.FencedIncarnation > s.fencedIncarnation.Load() {
+		return newResponse(len(request.Reads)), nil
+	}
 	if slices.ContainsFunc(request.Reads, precedesDeletion) {
 		return s.readInTwoSites(ctx, request.Reads), nil
 	}

@@ -22,6 +22,7 @@ func (s *Server) runRecoveryFence() {
 			replication.AssignIncarnation(successor, span.Incarnation)
 			s.host.RetireSuperseded(successor)
 		}
+		s.fencedIncarnation.Store(clusterMap.GetFencedIncarnation())
 		select {
 		case <-mapChanged:
 		case <-s.ctx.Done():

@@ -95,6 +95,9 @@ type Server struct {
 	mutex        sync.RWMutex // Also orders the start of tasks with Close.
 	activeRanges map[uint64]*activeRange
 
+	// fencedIncarnation is that of the last map whose superseded replicas are retired.
+	fencedIncarnation atomic.Uint64
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup

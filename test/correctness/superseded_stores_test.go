@@ -1,0 +1,92 @@
+package correctness
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// recoverAndRemount recovers the metadata of voters, writes objects, and starts the stopped nodes with the old index disks of voters.
+func (f *fixture) recoverAndRemount(gatewayIndex int, voters []int, beforeStart func()) (laterKeys []string) {
+	f.Crash(voters...)
+	oldDisks := map[int]testcluster.Disks{}
+	for _, nodeIndex := range voters {
+		oldDisks[nodeIndex] = testcluster.Disks{Index: f.Disks(nodeIndex).Index}
+	}
+	f.loseAndRecoverMetadata(voters...)
+	laterKeys = f.putObjects(gatewayIndex, "later", 1)
+	time.Sleep(maxLostWrites)
+	f.Crash(voters...)
+	for nodeIndex, disks := range oldDisks {
+		f.ReplaceDisks(nodeIndex, disks)
+	}
+	beforeStart()
+	f.Start(f.ListNodes()...)
+	return laterKeys
+}
+
+func (f *fixture) requireNoDenial(gatewayIndex int, key string) {
+	f.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if status := f.sendRequest(gatewayIndex, http.MethodGet, key, "").status; status == http.StatusNotFound {
+			f.t.Fatalf("GET of the acknowledged key %q gave status %d", key, status)
+		}
+	}
+}
+
+func TestSupersededControlServesNoGateway(t *testing.T) {
+	t.Parallel()
+	for name, restartsAll := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				metadata, storage := []config.Role{config.RoleControl, config.RoleIndex}, []config.Role{config.RoleStorage}
+				f := newFixtureWithRoles(t, metadata, metadata, metadata, storage, storage, storage, gatewayRole)
+				const gatewayIndex = 18
+				time.Sleep(maxLostWrites)
+				voters := f.listReplicaHolders(node.ControlStoreDirectory)
+				keys := f.recoverAndRemount(gatewayIndex, voters, func() {
+					if restartsAll {
+						f.Crash(f.ListNodes()...)
+					}
+				})
+				f.requireNoDenial(gatewayIndex, keys[0])
+				if f.Node(gatewayIndex).CheckReady() == nil {
+					t.Error("the gateway is ready")
+				}
+				if status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), "from before a metadata recovery") {
+					t.Errorf("health is %q with error %v, expected an error that names the cause", status.Health, err)
+				}
+				f.loseAndRecoverMetadata(voters...)
+				f.WaitUntilReady()
+				f.requireKeys(gatewayIndex, keys, nil)
+			})
+		})
+	}
+}
+
+// The old voters reach each other and the gateway, but not control, so they get no map.
+func TestSupersededIndexStoresWithoutAMapServeNoGateway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, gatewayRole, indexRole, indexRole, indexRole)
+		const gatewayIndex = 9
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		keys := f.recoverAndRemount(gatewayIndex, voters, func() {
+			f.Network.Partition(f.ListNodeIDs(voters...), f.ListNodeIDs(f.ListNodes()[:gatewayIndex]...))
+			f.Kill(gatewayIndex) // It loses the route of the recovered range.
+		})
+		f.requireNoDenial(gatewayIndex, keys[0])
+		if status := f.sendRequest(gatewayIndex, http.MethodDelete, keys[0], "").status; status == http.StatusNoContent {
+			t.Error("the old stores acknowledged a deletion")
+		}
+	})
+}
