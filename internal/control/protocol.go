@@ -59,7 +59,8 @@ var (
 	// ErrUnsupportedVersion reports a binary that cannot run at the cluster version.
 	ErrUnsupportedVersion = rpc.NewError(512, "unsupported cluster version")
 	// ErrOutdated reports a control group whose stores are older than the rest of the cluster.
-	ErrOutdated = rpc.NewError(530, "control is outdated")
+	ErrOutdated = rpc.NewError(530, "control runs on index directories from before a recovery, or on restored copies; "+
+		"mount the current ones, or empty them all and run 'tristore admin recover'")
 
 	// ErrNotLeader reports a request that reached a server other than the leader.
 	ErrNotLeader = rpc.NewError(500, "not the control leader")

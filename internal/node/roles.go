@@ -69,6 +69,7 @@ func (n *Node) startControl() error {
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:   n.controlBackup,
+			Drives:     n.Drives,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -61,7 +62,7 @@ func TestSupersededControlServesNoGateway(t *testing.T) {
 				if f.Node(gatewayIndex).CheckReady() == nil {
 					t.Error("the gateway is ready")
 				}
-				if status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), "from before a metadata recovery") {
+				if status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), control.ErrOutdated.Error()) {
 					t.Errorf("health is %q with error %v, expected an error that names the cause", status.Health, err)
 				}
 				f.loseAndRecoverMetadata(voters...)

@@ -82,13 +82,14 @@ type Client struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	currentMap     atomic.Pointer[cluster.Map]
-	report         atomic.Pointer[func() Report]
-	isRepairIdle   atomic.Bool
-	partitions     partitionDetector // Used only by runHeartbeats.
-	refusal        atomic.Pointer[error]
-	readReplicaMap atomic.Pointer[func() *cluster.Map] // nil without a local control replica
-	updates        control.UpdateCache
+	currentMap         atomic.Pointer[cluster.Map]
+	report             atomic.Pointer[func() Report]
+	isRollbackExcluded atomic.Bool
+	isRepairIdle       atomic.Bool
+	partitions         partitionDetector // Used only by runHeartbeats.
+	refusal            atomic.Pointer[error]
+	readReplicaMap     atomic.Pointer[func() *cluster.Map] // nil without a local control replica
+	updates            control.UpdateCache
 
 	requestOrigin   uint64
 	requestSequence atomic.Uint64

@@ -128,12 +128,16 @@ func (c *Client) sendHeartbeat() error {
 		return err
 	}
 	c.acceptTime(response.ClusterTimeNs, sentAt)
+	c.isRollbackExcluded.CompareAndSwap(false, response.RollbackExcluded)
 	c.isRepairIdle.Store(response.RepairIdle)
 	return c.acceptResponse(response)
 }
 
 // IsRepairIdle implements cluster.ExtentTable.
 func (c *Client) IsRepairIdle() bool { return c.isRepairIdle.Load() }
+
+// IsRollbackExcluded reports whether any leader has told this process that control was not restored from copies.
+func (c *Client) IsRollbackExcluded() bool { return c.isRollbackExcluded.Load() }
 
 func formatFailure(err error) string {
 	if err == nil {

@@ -1139,10 +1139,11 @@ type MapResponse struct {
 	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
 	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
-	RepairIdle    bool  `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
-	ClusterTimeNs int64 `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // In the answer to a heartbeat; zero if unknown.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairIdle       bool  `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	ClusterTimeNs    int64 `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
+	RollbackExcluded bool  `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MapResponse) Reset() {
@@ -1208,6 +1209,13 @@ func (x *MapResponse) GetClusterTimeNs() int64 {
 		return x.ClusterTimeNs
 	}
 	return 0
+}
+
+func (x *MapResponse) GetRollbackExcluded() bool {
+	if x != nil {
+		return x.RollbackExcluded
+	}
+	return false
 }
 
 type ExtentsRequest struct {
@@ -1692,7 +1700,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xcd\x01\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xfa\x01\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1701,7 +1709,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
 	"\vrepair_idle\x18\x04 \x01(\bR\n" +
 	"repairIdle\x12&\n" +
-	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\"\xb4\x01\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12+\n" +
+	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xb4\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +

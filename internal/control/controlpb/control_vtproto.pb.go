@@ -431,6 +431,7 @@ func (m *MapResponse) CloneVT() *MapResponse {
 	r.MapSource = m.MapSource.CloneVT()
 	r.RepairIdle = m.RepairIdle
 	r.ClusterTimeNs = m.ClusterTimeNs
+	r.RollbackExcluded = m.RollbackExcluded
 	if rhs := m.MapUpdate; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1285,6 +1286,9 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 		return false
 	}
 	if this.ClusterTimeNs != that.ClusterTimeNs {
+		return false
+	}
+	if this.RollbackExcluded != that.RollbackExcluded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2594,6 +2598,18 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RollbackExcluded {
+		i--
+		if m.RollbackExcluded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ClusterTimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterTimeNs))
@@ -3486,6 +3502,9 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.ClusterTimeNs != 0 {
 		n += 9
+	}
+	if m.RollbackExcluded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6154,6 +6173,26 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackExcluded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RollbackExcluded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

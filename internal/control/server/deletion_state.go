@@ -33,3 +33,11 @@ func (l *leader) readDeletionState(ctx context.Context, request *controlpb.Delet
 	}
 	return l.deletionStateReader.Load().Read(ctx, control.GroupID, request)
 }
+
+// serveDeletionState waits for the check of the sequences, because a group that was rolled back lacks live extents.
+func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.DeletionStateRequest) (*controlpb.DeletionState, error) {
+	if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
+		return nil, err
+	}
+	return l.readDeletionState(ctx, request)
+}

@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
@@ -18,16 +20,24 @@ import (
 // The state machine reads the sequences from its store only when it starts, so one check per term suffices.
 // Commands that issue IDs wait for it, and therefore cannot change a sequence during the check.
 type sequenceCheck struct {
-	// finished is closed once hasPassed is final. The check fails only when the leadership ends.
+	// finished is closed once hasPassed is final. The check fails only when the leadership ends, or after a rollback.
 	finished  chan struct{}
-	hasPassed bool
+	hasPassed atomic.Bool
 }
 
 func (l *leader) checkSequences(ctx context.Context) {
 	defer close(l.sequenceCheck.finished)
 	for {
-		_, err := l.readDeletionState(ctx, &controlpb.DeletionStateRequest{ReadsOnlySequence: true})
-		l.sequenceCheck.hasPassed = err == nil
+		counters, err := l.readDeletionState(ctx, &controlpb.DeletionStateRequest{ReadsOnlySequence: true})
+		if err == nil {
+			err = l.checkForRollback(ctx, counters.LastExtentSequence)
+		}
+		// A successor of this leader could have allocated the extents.
+		if errors.Is(err, control.ErrOutdated) && l.confirmLeadership(ctx) == nil {
+			l.markOutdated("two drives hold extents that the group has not allocated")
+			return
+		}
+		l.sequenceCheck.hasPassed.Store(err == nil)
 		if err == nil || !timing.Sleep(ctx, control.RetryInterval) {
 			return
 		}
@@ -40,7 +50,7 @@ func (c *sequenceCheck) waitUntilPassed(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if !c.hasPassed {
+	if !c.hasPassed.Load() {
 		return &replication.NotLeaderError{GroupID: control.GroupID}
 	}
 	return nil

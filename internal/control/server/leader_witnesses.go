@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,16 +14,14 @@ import (
 // witnessSiteCount is the number of sites whose nodes must agree. One site can have missed a recovery.
 const witnessSiteCount = 2
 
-var errSuperseded = fmt.Errorf("%w: %w; mount the new ones, or empty them and run 'tristore admin recover'", control.ErrOutdated, cluster.ErrSupersededControl)
-
 // witnessTable records whether the nodes have seen a metadata recovery that has replaced this group. Old stores that
 // return together elect a leader, and only the other nodes' maps and drives show that they are superseded.
 type witnessTable struct {
 	mutex              sync.Mutex
 	agreeingSites      []uint32
 	contradictingSites []uint32
-	// failure is set once the group is known to be outdated. The leader then serves no request.
-	failure atomic.Pointer[error]
+	// isOutdated makes the leader refuse every request.
+	isOutdated atomic.Bool
 }
 
 // recordWitness fails if heartbeat comes from a node that has seen a later recovery than m.
@@ -46,14 +43,14 @@ func (l *leader) recordWitness(m *cluster.Map, nodeID uint32, heartbeat *control
 		return nil
 	}
 	if addSite(&w.contradictingSites); len(w.contradictingSites) >= witnessSiteCount {
-		l.markOutdated(errSuperseded)
+		l.markOutdated("nodes in two sites have seen a later recovery")
 	}
-	return errSuperseded
+	return control.ErrOutdated
 }
 
-func (l *leader) markOutdated(cause error) {
-	if l.witnesses.failure.CompareAndSwap(nil, &cause) {
-		l.logger.Error("the control leader refuses all requests", "error", cause)
+func (l *leader) markOutdated(evidence string) {
+	if l.witnesses.isOutdated.CompareAndSwap(false, true) {
+		l.logger.Error("the control leader refuses all requests", "error", control.ErrOutdated, "evidence", evidence)
 	}
 }
 

@@ -38,8 +38,8 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 			}
 			return response, err
 		}
-		if failure := leader.witnesses.failure.Load(); failure != nil {
-			return response, *failure
+		if leader.witnesses.isOutdated.Load() {
+			return response, control.ErrOutdated
 		}
 		return handler(leader, ctx, request)
 	})
@@ -51,7 +51,7 @@ func (s *Server) registerHandlers() {
 	handleOnLeader(s, control.GetMapMethod, (*leader).readMap)
 	handleOnLeader(s, control.ExecuteMethod, (*leader).executeRequest)
 	handleOnLeader(s, control.ListExtentsMethod, (*leader).listExtents)
-	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).readDeletionState)
+	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).serveDeletionState)
 	handleOnLeader(s, control.GetStatusMethod, (*leader).getStatus)
 }
 
@@ -99,6 +99,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	}
 	response, err := l.offerUpdate(ctx, m, request.MapVersion)
 	response.ClusterTimeNs = l.timeSource.ReadNs()
+	response.RollbackExcluded = l.sequenceCheck.hasPassed.Load()
 	busyMaintainers := l.busyMaintainers.Load()
 	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]
 	return response, err

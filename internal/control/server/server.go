@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
@@ -62,6 +63,8 @@ type Config struct {
 	Settings   *clusterpb.Settings
 	AccessKeys []*clusterpb.AccessKey
 
+	// Drives lists the shard files for the check for a rollback, which nil omits.
+	Drives *drive.Client
 	// FenceGroup fences the group's reachable drives at its generation. It returns nil only if no
 	// write of an earlier generation can still be acknowledged.
 	FenceGroup func(ctx context.Context, group *clusterpb.Group) error
