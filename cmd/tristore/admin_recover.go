@@ -11,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/rpc"
@@ -39,7 +41,7 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 }
 
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
-	var isConfirmed, releases bool
+	var isConfirmed, releases, discardsKeys bool
 	var salvagePath string
 	var lostNodeNames []string
 	command := &cobra.Command{
@@ -64,6 +66,9 @@ It uses the admin certificate in the security directory, and works without a con
 				if releases {
 					return releaseHold(command, flags, client)
 				}
+				if discardsKeys {
+					client.ReplacementKey = generateReplacementKey(command.ErrOrStderr())
+				}
 				result, err := client.Recover(command.Context(), lostNodeNames...)
 				if err != nil {
 					return err
@@ -75,6 +80,7 @@ It uses the admin certificate in the security directory, and works without a con
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
+	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys that root-key.json does not decrypt, and print a new administrator's key")
 	addLostFlag(command, flags, &lostNodeNames)
 	command.MarkFlagsMutuallyExclusive("confirm", "release")
 	command.MarkFlagsMutuallyExclusive("lost", "release")
@@ -84,6 +90,13 @@ It uses the admin certificate in the security directory, and works without a con
 func addLostFlag(command *cobra.Command, flags *adminFlags, names *[]string) {
 	command.Flags().StringSliceVar(names, "lost", nil, "`nodes` that do not answer, and whose index directories will not return")
 	_ = command.RegisterFlagCompletionFunc("lost", flags.completeNames(listNodeNames)) // The flag exists.
+}
+
+// generateReplacementKey prints the key before its use, because the recovery can be interrupted after installing it.
+func generateReplacementKey(output io.Writer) *clusterpb.AccessKey {
+	key := config.GenerateRootKey()
+	fmt.Fprintf(output, "if this run discards access keys, it installs the root key %s with the secret %s\n", key.AccessKey, key.SecretKey)
+	return &clusterpb.AccessKey{Id: key.AccessKey, Secret: key.SecretKey, Owner: node.RootOwner, Admin: true, CreatedMs: time.Now().UnixMilli()}
 }
 
 func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Client) error {
@@ -170,6 +183,6 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 		fmt.Fprintf(output, "  WARNING: the log has a gap, so writes may be lost for the keys %s.\n", gap)
 	}
 	if result.LostAccessKeyCount > 0 {
-		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. The control node's root key was installed.\n", result.LostAccessKeyCount)
+		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)
 	}
 }

@@ -4,13 +4,18 @@ import (
 	"context"
 	"time"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // changeBufferDivisor gives each store's unlogged changes one part in this many of the node's memory limit.
 const changeBufferDivisor = 32
+
+const rootKeyReloadInterval = time.Second
 
 // newBackupServices creates the observers of the node's stores. Each works only while its store is open.
 func (n *Node) newBackupServices() (err error) {
@@ -18,6 +23,7 @@ func (n *Node) newBackupServices() (err error) {
 	if err != nil {
 		return err
 	}
+	n.startRootKeyReloads()
 	common := backup.Config{
 		WriterConfig: archive.WriterConfig{
 			Dependencies:       extent.Dependencies{Source: n.Control, Table: n.Control, Drives: n.Drives, Logger: n.logger, Registerer: n.registry},
@@ -39,4 +45,25 @@ func (n *Node) newBackupServices() (err error) {
 
 func (n *Node) measureRecoveryLag() time.Duration {
 	return max(n.indexBackup.MeasureLag(), n.controlBackup.MeasureLag())
+}
+
+// startRootKeyReloads follows a rotation of the root key, so that a recovery can decrypt the access keys with the new file.
+func (n *Node) startRootKeyReloads() {
+	if n.environment.LoadRootKey == nil || !n.self.HasRole(config.RoleControl) {
+		return
+	}
+	workers := worker.NewGroup()
+	workers.Go(func(ctx context.Context) {
+		for hasFailed := false; timing.Sleep(ctx, rootKeyReloadInterval); {
+			key, err := n.environment.LoadRootKey()
+			if err == nil {
+				err = n.secretCipher.SetSecret(key.SecretKey)
+			}
+			if err != nil && !hasFailed {
+				n.logger.Warn("root-key.json cannot be read; a metadata recovery needs its previous contents", "error", err)
+			}
+			hasFailed = err != nil
+		}
+	})
+	n.addCloser(workers.Close)
 }

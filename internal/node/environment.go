@@ -35,6 +35,8 @@ type Environment struct {
 	Versions release.Range
 	// RootKey is required on nodes with the control role.
 	RootKey config.RootKey
+	// LoadRootKey, if set, reads the file of RootKey again.
+	LoadRootKey func() (config.RootKey, error)
 	// IndexFS holds the node's index directory.
 	IndexFS vfs.FS
 	// IsMountPoint reports whether a filesystem is mounted at a path of IndexFS. It is nil if none can be.
@@ -100,6 +102,7 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 	environment.Credentials, err = pki.LoadCredentials(cluster.SecurityDirectory, self.Name, self.ID())
 	if err == nil && self.HasRole(config.RoleControl) {
 		environment.RootKey, err = cluster.LoadRootKey()
+		environment.LoadRootKey = cluster.LoadRootKey
 	}
 	if err != nil {
 		return Environment{}, fmt.Errorf("%w; run \"tristore init\" and copy its files to %s", err, cluster.SecurityDirectory)

@@ -18,7 +18,7 @@ func (n *Node) serveRecovery() {
 	}
 	recovery.Serve(recovery.Config{
 		Transport: n.Transport, Source: n.Control, Identity: n.identity, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, Stores: stores,
-		RootKey: n.buildRootKey(), Cipher: n.secretCipher, Objects: n.Store, Drives: n.driveService, Logger: n.logger,
+		Cipher: n.secretCipher, Objects: n.Store, Drives: n.driveService, Logger: n.logger,
 		GetClusterVersion: n.Control.GetClusterVersion,
 	})
 }

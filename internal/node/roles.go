@@ -37,7 +37,8 @@ const (
 	ControlStoreDirectory = "control"
 )
 
-const rootOwner = "root"
+// RootOwner is the owner of the root key.
+const RootOwner = "root"
 
 // Each consumer's share of the node's memory limit is one part in this many.
 const (
@@ -53,7 +54,7 @@ func (n *Node) divideMemory(divisor int64) int64 { return int64(n.self.MemoryLim
 
 func (n *Node) buildRootKey() *clusterpb.AccessKey {
 	return &clusterpb.AccessKey{
-		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: rootOwner, Admin: true,
+		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: RootOwner, Admin: true,
 		CreatedMs: n.environment.Now().UnixMilli(),
 	}
 }

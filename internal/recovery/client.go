@@ -37,6 +37,10 @@ const (
 
 // Client recovers metadata, and copies deleted objects back.
 type Client struct {
+	// ReplacementKey, if set, lets a recovery of control discard the access keys that it cannot decrypt, and is then
+	// installed so that an administrator remains. The key of root-key.json is not, because it may have been revoked.
+	ReplacementKey *clusterpb.AccessKey
+
 	transport *rpc.Transport
 	control   *controlclient.Client
 	index     *index.Client

@@ -423,6 +423,9 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	var calls errgroup.Group
 	for nodeID, request := range requests {
 		request.Store = job.store
+		if job.store == backup.ControlStore {
+			request.ReplacementKey = c.ReplacementKey
+		}
 		request.StorageNodes = storageNodes
 		request.AwaitedDriveIds = awaitedDriveIDs
 		request.PlacementGroups = slices.Collect(maps.Values(job.clusterMap.Groups))

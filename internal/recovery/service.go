@@ -82,9 +82,8 @@ type Config struct {
 	Directory string
 	// Stores holds those of the node's roles, by the name of their directory.
 	Stores map[string]Store
-	// RootKey and Cipher come from root-key.json.
-	RootKey *clusterpb.AccessKey
-	Cipher  *backup.SecretCipher
+	// Cipher comes from root-key.json.
+	Cipher *backup.SecretCipher
 	// GetClusterVersion also works without a control leader, on a node with a control replica.
 	GetClusterVersion func() release.Version
 	// Objects is nil without the gateway role.
@@ -287,8 +286,12 @@ func (r *restoration) finishControl(ctx context.Context, batch *replication.Batc
 			return inventory.Shards, err
 		},
 	}
-	if r.response.LostAccessKeyCount > 0 { // Otherwise no administrator might remain.
-		completion.AccessKeys = []*clusterpb.AccessKey{r.config.RootKey.CloneVT()}
+	if r.response.LostAccessKeyCount > 0 {
+		if r.request.ReplacementKey == nil {
+			return fmt.Errorf("%d access keys were saved under another root-key.json; copy that file to the running control nodes and repeat the recovery, "+
+				"or add --discard-access-keys if no copy exists", r.response.LostAccessKeyCount)
+		}
+		completion.AccessKeys = []*clusterpb.AccessKey{r.request.ReplacementKey}
 	}
 	return state.FinishRecovery(batch, completion)
 }

@@ -89,6 +89,8 @@ type Cluster struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	machines []*machine
+	// writtenRootKey is nil until WriteRootKey is called.
+	writtenRootKey atomic.Pointer[config.RootKey]
 }
 
 // New starts a cluster, waits until it is ready, and creates Bucket. The cluster stops when t ends.
@@ -266,7 +268,7 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
-		RootKey: c.RootKey, IndexFS: indexFS, Now: time.Now,
+		RootKey: c.RootKey, LoadRootKey: c.makeRootKeyLoader(c.RootKey), IndexFS: indexFS, Now: time.Now,
 		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
 		Logger: c.logger.With("at", member.Name),
 	}

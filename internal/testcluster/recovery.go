@@ -1,11 +1,13 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"net"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -26,4 +28,14 @@ func (c *Cluster) WipeIndexDisks(indexes ...int) {
 	for _, index := range indexes {
 		c.ReplaceDisks(index, Disks{Index: vfs.NewCrashableMem()})
 	}
+}
+
+// WriteRootKey replaces root-key.json on every node.
+func (c *Cluster) WriteRootKey(key config.RootKey) {
+	c.RootKey = key
+	c.writtenRootKey.Store(&key)
+}
+
+func (c *Cluster) makeRootKeyLoader(keyAtStart config.RootKey) func() (config.RootKey, error) {
+	return func() (config.RootKey, error) { return *cmp.Or(c.writtenRootKey.Load(), &keyAtStart), nil }
 }

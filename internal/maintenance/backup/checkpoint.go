@@ -76,8 +76,8 @@ func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64
 	ageMs := nowMs - cluster.DiscardFutureTime(g.coverage.CheckpointMs, nowMs)
 	requestedStartMs := clusterMap.Header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
 	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
-	// The root key can change when the process starts.
-	mayHaveOtherKey := s.config.Cipher != nil && ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds()
+	// The root key can also change when the process starts.
+	mayHaveOtherKey := s.config.Cipher != nil && (ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds() || s.config.Cipher.needsCheckpoint())
 	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.lacksChangeDigest || g.changedBytes >= checkpointLogBytes
 }
 
@@ -147,6 +147,7 @@ func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
 }
 
 func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
+	startTime := time.Now()
 	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
 	writeRows := s.writeAgreedRows
 	if !s.config.Source.Map().Supports(release.Release040) {
@@ -159,6 +160,7 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 		return err
 	}
 	s.checkpoints.Inc()
+	s.config.Cipher.recordCheckpoint(startTime)
 	s.publishCoverage(&backuppb.Coverage{GroupId: groupID, Generation: manifest.Position.Generation, Checkpoint: manifest.Position, CheckpointMs: manifest.StartMs})
 	return nil
 }

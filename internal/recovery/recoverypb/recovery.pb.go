@@ -568,6 +568,7 @@ type RestoreRequest struct {
 	StorageNodes    []*clusterpb.Node         `protobuf:"bytes,6,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`                      // Those of the cluster file that answer.
 	PlacementGroups []*clusterpb.Group        `protobuf:"bytes,7,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"`             // The restoration fails if too few drives of one answer.
 	AwaitedDriveIds []uint64                  `protobuf:"fixed64,12,rep,packed,name=awaited_drive_ids,json=awaitedDriveIds,proto3" json:"awaited_drive_ids,omitempty"` // Their nodes do not answer, and are neither removed nor declared lost.
+	ReplacementKey  *clusterpb.AccessKey      `protobuf:"bytes,50,opt,name=replacement_key,json=replacementKey,proto3" json:"replacement_key,omitempty"`               // See recovery.Client.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -647,6 +648,13 @@ func (x *RestoreRequest) GetPlacementGroups() []*clusterpb.Group {
 func (x *RestoreRequest) GetAwaitedDriveIds() []uint64 {
 	if x != nil {
 		return x.AwaitedDriveIds
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetReplacementKey() *clusterpb.AccessKey {
+	if x != nil {
+		return x.ReplacementKey
 	}
 	return nil
 }
@@ -1066,7 +1074,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vignores_log\x182 \x01(\bR\n" +
 	"ignoresLog\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xe7\x02\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xad\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -1075,7 +1083,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"epochFloor\x12;\n" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x16.tristore.cluster.NodeR\fstorageNodes\x12B\n" +
 	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroups\x12*\n" +
-	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIdsJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
+	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIds\x12D\n" +
+	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKeyJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -1145,7 +1154,8 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*backuppb.Manifest)(nil),        // 17: tristore.backup.Manifest
 	(*clusterpb.Node)(nil),           // 18: tristore.cluster.Node
 	(*clusterpb.Group)(nil),          // 19: tristore.cluster.Group
-	(*backuppb.Gap)(nil),             // 20: tristore.backup.Gap
+	(*clusterpb.AccessKey)(nil),      // 20: tristore.cluster.AccessKey
+	(*backuppb.Gap)(nil),             // 21: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
@@ -1159,14 +1169,15 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	6,  // 8: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
 	18, // 9: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
 	19, // 10: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	16, // 11: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	20, // 12: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	15, // 13: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 11: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	16, // 12: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	21, // 13: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	15, // 14: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }

@@ -283,6 +283,13 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		copy(tmpContainer, rhs)
 		r.AwaitedDriveIds = tmpContainer
 	}
+	if rhs := m.ReplacementKey; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.AccessKey }); ok {
+			r.ReplacementKey = vtpb.CloneVT()
+		} else {
+			r.ReplacementKey = proto.Clone(rhs).(*clusterpb.AccessKey)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -817,6 +824,15 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if equal, ok := interface{}(this.ReplacementKey).(interface {
+		EqualVT(*clusterpb.AccessKey) bool
+	}); ok {
+		if !equal.EqualVT(that.ReplacementKey) {
+			return false
+		}
+	} else if !proto.Equal(this.ReplacementKey, that.ReplacementKey) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1639,6 +1655,30 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacementKey != nil {
+		if vtmsg, ok := interface{}(m.ReplacementKey).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ReplacementKey)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.AwaitedDriveIds) > 0 {
 		for iNdEx := len(m.AwaitedDriveIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2408,6 +2448,16 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if len(m.AwaitedDriveIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedDriveIds)*8)) + len(m.AwaitedDriveIds)*8
+	}
+	if m.ReplacementKey != nil {
+		if size, ok := interface{}(m.ReplacementKey).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ReplacementKey)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4089,6 +4139,50 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedDriveIds", wireType)
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReplacementKey == nil {
+				m.ReplacementKey = &clusterpb.AccessKey{}
+			}
+			if unmarshal, ok := interface{}(m.ReplacementKey).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacementKey); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
