@@ -41,7 +41,7 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 }
 
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
-	var isConfirmed, releases, discardsKeys bool
+	var isConfirmed, releases, discardsKeys, trustsSingleSurvivor bool
 	var salvagePath string
 	var lostNodeNames []string
 	command := &cobra.Command{
@@ -66,6 +66,7 @@ It uses the admin certificate in the security directory, and works without a con
 				if releases {
 					return releaseHold(command, flags, client)
 				}
+				client.TrustsSingleSurvivor = trustsSingleSurvivor
 				if discardsKeys {
 					client.ReplacementKey = generateReplacementKey(command.ErrOrStderr())
 				}
@@ -81,6 +82,7 @@ It uses the admin certificate in the security directory, and works without a con
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
 	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys that root-key.json does not decrypt, and print a new administrator's key")
+	command.Flags().BoolVar(&trustsSingleSurvivor, "trust-single-survivor", false, "copy the rows of the newest surviving replica although nothing confirms them")
 	addLostFlag(command, flags, &lostNodeNames)
 	command.MarkFlagsMutuallyExclusive("confirm", "release")
 	command.MarkFlagsMutuallyExclusive("lost", "release")

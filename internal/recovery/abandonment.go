@@ -146,32 +146,3 @@ func (s surveys) hasAbandonedReplica(nodeID uint32, newest backup.Assignment[*re
 		return survivor.IsAbandoned && replication.GetIncarnation(survivor.GroupDescriptor.Generation) == incarnation
 	})
 }
-
-// chooseBases is assignBases, except that the keys of an abandoned replica begin from a survivor alone, unless a later
-// incarnation has replaced that replica.
-func (s surveys) chooseBases(spans []*backuppb.KeySpan, manifests []*backuppb.Manifest) (bases []*recoverypb.Base, err error) {
-	candidates := s.listBases(manifests)
-	for _, span := range spans {
-		var firstLoggedIncarnation uint64
-		for _, nodeID := range s.listHolders(span) {
-			for _, survivor := range s.listReplicas(nodeID, span) {
-				if survivor.IsAbandoned {
-					firstLoggedIncarnation = max(firstLoggedIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation)+1)
-				}
-			}
-		}
-		isAbandoned := func(base *recoverypb.Base) bool {
-			return replication.GetIncarnation(base.Position.GetGeneration()) < firstLoggedIncarnation
-		}
-		usable := slices.DeleteFunc(slices.Clone(candidates), func(base *recoverypb.Base) bool { return base.Checkpoint != nil && isAbandoned(base) })
-		assigned, err := assignBases([]*backuppb.KeySpan{span}, usable)
-		if err != nil {
-			return nil, err
-		}
-		for _, base := range assigned {
-			base.IgnoresLog = isAbandoned(base)
-		}
-		bases = append(bases, assigned...)
-	}
-	return bases, nil
-}

@@ -28,6 +28,8 @@ type baseReader struct {
 	transport *rpc.Transport
 	schema    backup.Schema
 	inventory archive.Inventory
+	// cipher is nil in a Client, which reads no access key.
+	cipher *backup.SecretCipher
 	// cachedRows belong to cachedChunk, in which the next span often begins.
 	cachedChunk *backuppb.Chunk
 	cachedRows  []byte
@@ -70,9 +72,7 @@ func (r *baseReader) scanBase(ctx context.Context, base *recoverypb.Base, span r
 func (r *baseReader) scanSurvivor(ctx context.Context, base *recoverypb.Base, span replication.Span, visit func(replication.Change) error) error {
 	request := &recoverypb.SurvivorRequest{Store: r.schema.Store, GroupId: base.SurvivorGroupId, Position: base.Position, StartKey: span.Start, EndKey: span.End}
 	for len(request.StartKey) > 0 {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := readSurvivorMethod.Call(callContext, r.transport, base.SurvivorNodeId, rpc.LaneRepair, request)
-		cancel()
+		page, err := r.readAgreedPage(ctx, base, request)
 		if err != nil {
 			return err
 		}

@@ -40,6 +40,8 @@ type Client struct {
 	// ReplacementKey, if set, lets a recovery of control discard the access keys that it cannot decrypt, and is then
 	// installed so that an administrator remains. The key of root-key.json is not, because it may have been revoked.
 	ReplacementKey *clusterpb.AccessKey
+	// TrustsSingleSurvivor lets a recovery copy the rows of a replica that nothing confirms. See ErrSingleSurvivor.
+	TrustsSingleSurvivor bool
 
 	transport *rpc.Transport
 	control   *controlclient.Client

@@ -60,18 +60,63 @@ func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Ba
 // replica, so it precedes a survivor at the same position.
 func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
 	bases := listCheckpointBases(manifests)
-	for nodeID, survey := range s {
-		for _, survivor := range survey.Replicas {
-			if descriptor := survivor.GroupDescriptor; survivor.Position.GetGeneration() == descriptor.Generation {
-				bases = append(bases, &recoverypb.Base{
+	basesByState := map[[3]uint64]*recoverypb.Base{}
+	for _, nodeID := range slices.Sorted(maps.Keys(s)) {
+		for _, survivor := range s[nodeID].Replicas {
+			descriptor := survivor.GroupDescriptor
+			state := [3]uint64{descriptor.GroupId, descriptor.Generation, survivor.Position.GetIndex()}
+			switch base := basesByState[state]; {
+			case survivor.Position.GetGeneration() != descriptor.Generation:
+			case base == nil:
+				basesByState[state] = &recoverypb.Base{
 					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, CellId: descriptor.CellId,
 					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId,
-				})
+				}
+				bases = append(bases, basesByState[state])
+			case len(base.WitnessNodeIds) < maxWitnesses:
+				base.WitnessNodeIds = append(base.WitnessNodeIds, nodeID)
 			}
 		}
 	}
 	slices.SortStableFunc(bases, func(a, b *recoverypb.Base) int { return b.Position.Compare(a.Position) })
 	return bases
+}
+
+// chooseBases is assignBases, except that the keys of an abandoned replica begin from a survivor alone, unless a later
+// incarnation has replaced that replica. Any other survivor needs a witness.
+func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manifests []*backuppb.Manifest) (bases []*recoverypb.Base, err error) {
+	candidates := surveyed.listBases(manifests)
+	for _, span := range spans {
+		var firstLoggedIncarnation uint64
+		for _, nodeID := range surveyed.listHolders(span) {
+			for _, survivor := range surveyed.listReplicas(nodeID, span) {
+				if survivor.IsAbandoned {
+					firstLoggedIncarnation = max(firstLoggedIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation)+1)
+				}
+			}
+		}
+		isAbandoned := func(base *recoverypb.Base) bool {
+			return replication.GetIncarnation(base.Position.GetGeneration()) < firstLoggedIncarnation
+		}
+		usable := slices.DeleteFunc(slices.Clone(candidates), func(base *recoverypb.Base) bool { return base.Checkpoint != nil && isAbandoned(base) })
+		assigned, err := assignBases([]*backuppb.KeySpan{span}, usable)
+		if err != nil {
+			return nil, err
+		}
+		for _, base := range assigned {
+			base.IgnoresLog = isAbandoned(base)
+			if !isSingleSurvivor(base) || base.IgnoresLog || c.TrustsSingleSurvivor {
+				bases = append(bases, base)
+				continue
+			}
+			replacements, err := replaceSingleSurvivor(base, slices.DeleteFunc(slices.Clone(usable), isAbandoned))
+			if err != nil {
+				return nil, err
+			}
+			bases = append(bases, replacements...)
+		}
+	}
+	return bases, nil
 }
 
 // assignBases gives each key of spans the first of candidates that contains it.
@@ -132,7 +177,7 @@ func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases [
 	for _, nodeID := range voterIDs {
 		isNeeded := func(survivor *recoverypb.Survivor) bool {
 			return !survivor.IsAbandoned || slices.ContainsFunc(bases, func(base *recoverypb.Base) bool {
-				return base.SurvivorNodeId == nodeID && base.SurvivorGroupId == survivor.GroupDescriptor.GroupId
+				return slices.Contains(listSourceNodeIDs(base), nodeID) && base.SurvivorGroupId == survivor.GroupDescriptor.GroupId
 			})
 		}
 		switch replicas := s.listReplicas(nodeID, keys); {

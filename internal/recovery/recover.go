@@ -248,7 +248,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 		return nil, err
 	}
 	job := restoreJob{declared: declared, store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
-	if job.bases, err = surveyed.chooseBases(lost, found.manifests); err != nil {
+	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
 	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
@@ -268,7 +268,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 
 // readArchivedMap returns the newest state of each entity of the map, even if it follows a gap in the log.
 func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
-	bases, err := surveyed.chooseBases([]*backuppb.KeySpan{{}}, found.manifests)
+	bases, err := c.chooseBases(surveyed, []*backuppb.KeySpan{{}}, found.manifests)
 	if err != nil {
 		return nil, err
 	}
@@ -327,7 +327,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
 		return nil, err
 	}
-	if job.bases, err = job.surveyed.chooseBases(lost, found.manifests); err != nil {
+	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
 	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
@@ -410,6 +410,13 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		if err := c.archiveSurvivors(ctx, job.bases); err != nil {
 			return nil, err
 		}
+	}
+	var holderIDs []uint32
+	for _, base := range job.bases {
+		holderIDs = append(holderIDs, job.surveyed.listHolders(base.Span)...)
+	}
+	if len(holderIDs) > 0 {
+		c.reportProgress("%s replicas survive on %s", job.store, c.formatNodes(holderIDs))
 	}
 	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
 	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))

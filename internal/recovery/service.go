@@ -186,7 +186,7 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	if err != nil {
 		return nil, err
 	}
-	source := baseReader{transport: s.config.Transport, schema: schema}
+	source := baseReader{transport: s.config.Transport, schema: schema, cipher: s.config.Cipher}
 	err = r.restoreBases(ctx, source, slices.DeleteFunc(slices.Clone(request.Bases), func(base *recoverypb.Base) bool { return !base.IgnoresLog }))
 	if err == nil {
 		source.inventory = inventory
@@ -201,6 +201,9 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		return nil
 	}
 	return withHistory(ctx, source, bases, source.schema.ListRowSpans, r.config.FS, filepath.Join(r.config.Directory, scratchDirectoryName), func(h *history) error {
+		if err := h.checkRequiredPositions(); err != nil {
+			return err
+		}
 		r.response.PointMs, r.response.GapIntervals = h.assessLog()
 		for _, gap := range r.response.GapIntervals {
 			r.response.Gaps = append(r.response.Gaps, gap.Span)

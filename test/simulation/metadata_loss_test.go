@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/recovery"
 )
 
 var losesMetadata = flag.Bool("lose-metadata", false, "end every schedule, not 3 in 11, with a loss of metadata and its recovery")
@@ -113,6 +115,11 @@ func (s *simulation) recoverMetadata(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	report, err := client.Recover(ctx)
+	if errors.Is(err, recovery.ErrSingleSurvivor) {
+		logEvent(s.t, "repeat the recovery with --trust-single-survivor after: %v", err)
+		client.TrustsSingleSurvivor = true
+		report, err = client.Recover(ctx)
+	}
 	logEvent(s.t, "recovered control %+v and index %+v", report.Control, report.Index)
 	return err
 }

@@ -414,17 +414,19 @@ func (x *AdmitRequest) GetIndexMountPoint() string {
 
 // Base is the state from which the keys of span are recovered: a checkpoint, or a surviving replica.
 type Base struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Span            *backuppb.KeySpan      `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Position        *backuppb.Position     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	CellId          uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	Checkpoint      *backuppb.Manifest     `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	SurvivorNodeId  uint32                 `protobuf:"varint,5,opt,name=survivor_node_id,json=survivorNodeId,proto3" json:"survivor_node_id,omitempty"`
-	SurvivorGroupId uint64                 `protobuf:"varint,6,opt,name=survivor_group_id,json=survivorGroupId,proto3" json:"survivor_group_id,omitempty"`
-	ReplayFromMs    int64                  `protobuf:"varint,12,opt,name=replay_from_ms,json=replayFromMs,proto3" json:"replay_from_ms,omitempty"` // If not zero, changes from this cluster time on are replayed even if the base has them.
-	IgnoresLog      bool                   `protobuf:"varint,50,opt,name=ignores_log,json=ignoresLog,proto3" json:"ignores_log,omitempty"`         // The log after position can belong to another history.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Span             *backuppb.KeySpan      `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Position         *backuppb.Position     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	CellId           uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Checkpoint       *backuppb.Manifest     `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	SurvivorNodeId   uint32                 `protobuf:"varint,5,opt,name=survivor_node_id,json=survivorNodeId,proto3" json:"survivor_node_id,omitempty"`
+	SurvivorGroupId  uint64                 `protobuf:"varint,6,opt,name=survivor_group_id,json=survivorGroupId,proto3" json:"survivor_group_id,omitempty"`
+	ReplayFromMs     int64                  `protobuf:"varint,12,opt,name=replay_from_ms,json=replayFromMs,proto3" json:"replay_from_ms,omitempty"`              // If not zero, changes from this cluster time on are replayed even if the base has them.
+	IgnoresLog       bool                   `protobuf:"varint,50,opt,name=ignores_log,json=ignoresLog,proto3" json:"ignores_log,omitempty"`                      // The log after position can belong to another history.
+	WitnessNodeIds   []uint32               `protobuf:"varint,51,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"` // They have the survivor's group at the same position. Two replicas must agree on each row.
+	RequiredPosition *backuppb.Position     `protobuf:"bytes,52,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`     // That of a newer survivor without a witness. The log must reach it.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Base) Reset() {
@@ -511,6 +513,20 @@ func (x *Base) GetIgnoresLog() bool {
 		return x.IgnoresLog
 	}
 	return false
+}
+
+func (x *Base) GetWitnessNodeIds() []uint32 {
+	if x != nil {
+		return x.WitnessNodeIds
+	}
+	return nil
+}
+
+func (x *Base) GetRequiredPosition() *backuppb.Position {
+	if x != nil {
+		return x.RequiredPosition
+	}
+	return nil
 }
 
 // ArchiveRequest makes surviving replicas write their buffered changes to the log.
@@ -1060,7 +1076,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xdc\x02\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xce\x03\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1072,7 +1088,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\x12$\n" +
 	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\x12\x1f\n" +
 	"\vignores_log\x182 \x01(\bR\n" +
-	"ignoresLog\"-\n" +
+	"ignoresLog\x12(\n" +
+	"\x10witness_node_ids\x183 \x03(\rR\x0ewitnessNodeIds\x12F\n" +
+	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xad\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
@@ -1165,19 +1183,20 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	16, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
 	15, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
 	17, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	14, // 7: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	6,  // 8: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	18, // 9: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	19, // 10: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	20, // 11: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
-	16, // 12: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	21, // 13: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	15, // 14: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 7: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
+	14, // 8: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	6,  // 9: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	18, // 10: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	19, // 11: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	20, // 12: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	16, // 13: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	21, // 14: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	15, // 15: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
