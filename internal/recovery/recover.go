@@ -53,6 +53,8 @@ type Report struct {
 	IsHeld bool `json:"held"`
 	// IndexPoint is the recovery point of the index in that recovery, or zero.
 	IndexPoint time.Time `json:"index_point,omitzero"`
+	// LostBucketCount counts the buckets that control lacks, although the index has their objects.
+	LostBucketCount int `json:"lost_bucket_count,omitempty"`
 }
 
 // IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
@@ -117,6 +119,11 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err := c.checkGateways(ctx, declared, fenceVersion); err != nil {
 		return report, err
 	}
+	lostBucketIDs, err := c.reconcileBuckets(ctx)
+	if err != nil {
+		return report, err
+	}
+	report.LostBucketCount = len(lostBucketIDs)
 	if err := c.reconfigureBuckets(ctx); err != nil {
 		return report, err
 	}

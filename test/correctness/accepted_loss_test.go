@@ -11,18 +11,20 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // acceptDataLoss is `tristore admin attest --accept-data-loss`.
-func (f *fixture) acceptDataLoss(nodeIndexes ...int) {
+func (f *fixture) acceptDataLoss(nodeIndexes ...int) recovery.Report {
 	f.t.Helper()
 	client := f.NewRecoveryClient()
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(f.t.Context(), 90*time.Second)
 	defer cancel()
-	_, err := client.AcceptDataLoss(ctx, f.listNodeNames(nodeIndexes...))
+	report, err := client.AcceptDataLoss(ctx, f.listNodeNames(nodeIndexes...))
 	requireNoError(f.t, err)
+	return report
 }
 
 // The operator has resolved an unwitnessed restore, as in TestUnwitnessedRestoreSuspendsDeletionsUntilResolved.
@@ -75,7 +77,9 @@ func TestAcceptedLossOfControlWritesReissuesNoBucketID(t *testing.T) {
 		f.crashAndRestore(copies)
 		f.Start(f.ListNodes()...)
 		time.Sleep(maxLostWrites)
-		f.acceptDataLoss(voters...)
+		if report := f.acceptDataLoss(voters...); report.LostBucketCount != 1 {
+			t.Errorf("the report is %+v, expected one lost bucket", report)
+		}
 		f.WaitUntilReady()
 		time.Sleep(2 * maxLostWrites)
 

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -72,6 +73,8 @@ func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.
 func advanceMarker(step indexpb.Mutation_Kind, current, requested *indexpb.BucketMarker) *indexpb.BucketMarker {
 	state, attempt := current.GetState(), current.GetAttempt()
 	switch {
+	case step == indexpb.Mutation_FINISH_BUCKET_DELETION && cluster.IsSeparatedByRecovery(attempt, requested.GetAttempt()):
+		return requested // See index.Client.ReconcileBucket.
 	case state == indexpb.BucketMarker_DELETED:
 		return current
 	case step == indexpb.Mutation_BEGIN_BUCKET_DELETION && state == indexpb.BucketMarker_OPEN:
