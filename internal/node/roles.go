@@ -69,10 +69,11 @@ func (n *Node) startControl() error {
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
-			Observer:   n.controlBackup,
-			Drives:     n.Drives,
-			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
-			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+			Observer:      n.controlBackup,
+			Drives:        n.Drives,
+			FlushGroupLog: n.controlBackup.FlushGroupLog,
+			FenceGroup:    repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
+			Logger:        n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 	})
 	n.addCloser(n.controlStore.Close)

@@ -183,6 +183,9 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 		allocation.GroupIds = l.chooseGroups(allocation)
 	}
 	result, err := l.propose(ctx, command)
+	if err == nil && result.Code == controlpb.Result_OK {
+		l.archiveAccessChange(ctx, command.GetChangeMap())
+	}
 	if err == nil && allocation != nil && !allocation.UseReserve {
 		l.updateAdmission.recordAllocation(rpc.PeerFromContext(ctx), result.MapVersion)
 	}

@@ -65,6 +65,8 @@ type Config struct {
 
 	// Drives lists the shard files for the check for a rollback, which nil omits.
 	Drives *drive.Client
+	// FlushGroupLog, if set, returns once the recovery extents have the committed changes of a group.
+	FlushGroupLog func(ctx context.Context, host *replication.Host, groupID uint64) error
 	// FenceGroup fences the group's reachable drives at its generation. It returns nil only if no
 	// write of an earlier generation can still be acknowledged.
 	FenceGroup func(ctx context.Context, group *clusterpb.Group) error

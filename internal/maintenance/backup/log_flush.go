@@ -52,3 +52,13 @@ func (t *tracker) isLogged(descriptor *replication.Descriptor, index uint64) (bo
 	}
 	return false, &replication.NotLeaderError{GroupID: descriptor.GroupId}
 }
+
+// FlushGroupLog returns once the log has every committed change of a group that host leads, or shows a gap for it.
+func (s *Service) FlushGroupLog(ctx context.Context, host *replication.Host, groupID uint64) error {
+	view, err := host.Read(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return s.flushLog(ctx, view)
+}
