@@ -44,7 +44,7 @@ It uses the admin certificate in the security directory, and works without a con
 				return flags.runWithRecoveryClient(command, func(client *recovery.Client) error {
 					result, err := client.AcceptDataLoss(command.Context(), names, lostNodeNames...)
 					if err != nil {
-						return err
+						return describeUnfinishedRecovery(result, err)
 					}
 					return reportRecovery(command, flags, client, result, "")
 				})

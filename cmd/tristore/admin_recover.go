@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,7 +73,7 @@ It uses the admin certificate in the security directory, and works without a con
 				}
 				result, err := client.Recover(command.Context(), lostNodeNames...)
 				if err != nil {
-					return err
+					return describeUnfinishedRecovery(result, err)
 				}
 				return reportRecovery(command, flags, client, result, salvagePath)
 			})
@@ -124,6 +125,29 @@ type recoveryReport struct {
 	unindexed            []*recovery.UnindexedObject
 }
 
+// describeUnfinishedRecovery adds the results so far to err, because a repeated recovery does not report them again.
+func describeUnfinishedRecovery(report recovery.Report, err error) error {
+	var results strings.Builder
+	if report.Control != nil && report.Control.GroupCount > 0 {
+		printRecoveryResult(&results, "Control", report.Control)
+	}
+	if report.Index != nil && report.Index.GroupCount > 0 {
+		printRecoveryResult(&results, "Index", report.Index)
+	}
+	if results.Len() == 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nBefore that:\n%s", err, strings.TrimSpace(results.String()))
+}
+
+// checkRecovery returns a resultError if more than the writes after the recovery point may be lost.
+func checkRecovery(report recovery.Report) error {
+	hasWarning := func(result *recovery.Result) bool {
+		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0)
+	}
+	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.LostBucketCount > 0, exitWarning, "the recovery has finished with warnings")
+}
+
 // reportRecovery prints result, and lists the uploads that the recovered index lacks.
 func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.Client, result recovery.Report, salvagePath string) (err error) {
 	report := recoveryReport{Report: result}
@@ -140,10 +164,10 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 	}
 	err = cmp.Or(err, buildResultError(report.IsLogIncomplete(), exitWarning, "the cluster serves again, but parts of the log were missing"))
 	if flags.printJSON {
-		return errors.Join(err, writeJSON(command.OutOrStdout(), report))
+		return cmp.Or(errors.Join(err, writeJSON(command.OutOrStdout(), report)), checkRecovery(result))
 	}
 	printRecovery(command.OutOrStdout(), report)
-	return err
+	return cmp.Or(err, checkRecovery(result))
 }
 
 func printRecovery(output io.Writer, report recoveryReport) {
@@ -165,6 +189,9 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UnscannedExtentCount > 0 {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
+	if report.LostBucketCount > 0 {
+		fmt.Fprintf(output, "WARNING: the index has objects of %d buckets that control lacks. They cannot be read.\n", report.LostBucketCount)
+	}
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
 }
@@ -174,7 +201,11 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 		fmt.Fprintf(output, "%s: had its quorum.\n", name)
 		return
 	}
-	fmt.Fprintf(output, "%s: restored %d rows in %d groups; the recovery point is %s.\n", name, result.RowCount, result.GroupCount, result.Point.Format(time.RFC3339))
+	point := "the state of the surviving replicas"
+	if !result.Point.IsZero() {
+		point = result.Point.Format(time.RFC3339)
+	}
+	fmt.Fprintf(output, "%s: restored %d rows in %d groups; the recovery point is %s.\n", name, result.RowCount, result.GroupCount, point)
 	if result.SurvivorCount > 0 {
 		fmt.Fprintf(output, "  %d key spans also have the entries of a surviving replica.\n", result.SurvivorCount)
 	}

@@ -353,7 +353,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	}
 	result, err := c.restoreSpans(ctx, job)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	if result.Point.IsZero() { // Surviving replicas had every entry.
 		return result, nil
