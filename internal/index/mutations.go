@@ -68,6 +68,8 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	object.VersionNumber = 0
 	object.HasVersionId = false
+	object.FirstModifiedMs = 0
+	mutation.KeepsNoncurrentAge = c.config.Source.Map().Supports(release.Release040)
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
 	result, err := c.commitMutation(ctx, key, epoch, mutation)

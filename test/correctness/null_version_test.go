@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -80,4 +81,24 @@ func (f *fixture) collectUndeleteOutcomes(request recovery.UndeleteRequest) (out
 	_, err := client.Undelete(f.t.Context(), request, func(outcome recovery.UndeletedObject) { outcomes = append(outcomes, outcome) })
 	requireNoError(f.t, err)
 	return outcomes
+}
+
+func TestOverwritesOfTheNullVersionDoNotRestartANoncurrentAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.putVersions("key0000", "old")
+		f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
+		f.putVersions("key0000", "null -")
+		f.putRules("", "<NoncurrentVersionExpiration><NoncurrentDays>3</NoncurrentDays></NoncurrentVersionExpiration>")
+		for _, step := range []struct{ day, versionCount int }{{3, 2}, {4, 1}} {
+			f.setClockOffset(time.Duration(step.day)*24*time.Hour, f.ListNodes()...)
+			time.Sleep(10 * time.Second)
+			f.putObjects(0, "key", 1)
+			page, err := f.Node(0).Store.ListVersions(t.Context(), object.ListQuery{BucketID: f.BucketID, Limit: 10})
+			if err != nil || len(page.Entries) != step.versionCount {
+				t.Fatalf("day %d: the versions are %+v with error %v, expected %d", step.day, page.Entries, err, step.versionCount)
+			}
+		}
+	})
 }

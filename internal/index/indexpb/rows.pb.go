@@ -94,8 +94,11 @@ type Object struct {
 	VersionNumber  uint64           `protobuf:"varint,21,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // Orders the versions of a key. Zero if written before versioning was configured.
 	HasVersionId   bool             `protobuf:"varint,22,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"`  // version_id is the S3 version ID. Otherwise this is the key's null version.
 	IsDeleteMarker bool             `protobuf:"varint,23,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If this null version replaced a current one in a suspended bucket, the modified_ms of the first in that series.
+	// The range sets it. Needs release.Release040.
+	FirstModifiedMs int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -252,6 +255,13 @@ func (x *Object) GetIsDeleteMarker() bool {
 		return x.IsDeleteMarker
 	}
 	return false
+}
+
+func (x *Object) GetFirstModifiedMs() int64 {
+	if x != nil {
+		return x.FirstModifiedMs
+	}
+	return 0
 }
 
 type Header struct {
@@ -952,7 +962,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xac\x05\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xd8\x05\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -975,7 +985,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12%\n" +
 	"\x0eversion_number\x18\x15 \x01(\x04R\rversionNumber\x12$\n" +
 	"\x0ehas_version_id\x18\x16 \x01(\bR\fhasVersionId\x12(\n" +
-	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\"2\n" +
+	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\x12*\n" +
+	"\x11first_modified_ms\x18\x1e \x01(\x03R\x0ffirstModifiedMs\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +

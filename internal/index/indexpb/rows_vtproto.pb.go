@@ -37,6 +37,7 @@ func (m *Object) CloneVT() *Object {
 	r.VersionNumber = m.VersionNumber
 	r.HasVersionId = m.HasVersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
+	r.FirstModifiedMs = m.FirstModifiedMs
 	if rhs := m.Etag; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -491,6 +492,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsDeleteMarker != that.IsDeleteMarker {
 		return false
 	}
+	if this.FirstModifiedMs != that.FirstModifiedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -884,6 +888,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstModifiedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstModifiedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsDeleteMarker {
 		i--
@@ -1777,6 +1788,9 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsDeleteMarker {
 		n += 3
 	}
+	if m.FirstModifiedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstModifiedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2524,6 +2538,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleteMarker = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstModifiedMs", wireType)
+			}
+			m.FirstModifiedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstModifiedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -458,18 +458,19 @@ func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
 // take effect at most once. The others are idempotent, and apply to the whole range.
 type Mutation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                              // For RAISE_EPOCH_FLOOR, the floor.
-	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                   // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
-	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                       // Absent from an unconditional PUT or DELETE.
-	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                              // The mutation was delayed or sent before, so it is backlog and not new load.
-	Ambiguous     bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                      // An earlier attempt has an unknown outcome, which a refusal would not resolve.
-	ModifiedMs    int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // That of the Object in row. If it is set, the range's time floor applies.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Kind               Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
+	Key                []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
+	Sequence           uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch              uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                        // For RAISE_EPOCH_FLOOR, the floor.
+	Row                []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                                             // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
+	Arguments          *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                                                 // Absent from an unconditional PUT or DELETE.
+	Retry              bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                                        // The mutation was delayed or sent before, so it is backlog and not new load.
+	Ambiguous          bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                                                // An earlier attempt has an unknown outcome, which a refusal would not resolve.
+	KeepsNoncurrentAge bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"` // A new null version may get Object.first_modified_ms. Needs release.Release040.
+	ModifiedMs         int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // That of the Object in row. If it is set, the range's time floor applies.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -554,6 +555,13 @@ func (x *Mutation) GetRetry() bool {
 func (x *Mutation) GetAmbiguous() bool {
 	if x != nil {
 		return x.Ambiguous
+	}
+	return false
+}
+
+func (x *Mutation) GetKeepsNoncurrentAge() bool {
+	if x != nil {
+		return x.KeepsNoncurrentAge
 	}
 	return false
 }
@@ -1616,7 +1624,7 @@ type ListedVersion struct {
 	Key               string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // An object key.
 	Object            *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"` // Its summary and version fields.
 	IsLatest          bool                   `protobuf:"varint,3,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	NoncurrentSinceMs int64                  `protobuf:"varint,4,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // The modified_ms of the next newer version, in the same snapshot.
+	NoncurrentSinceMs int64                  `protobuf:"varint,4,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // The first_modified_ms or modified_ms of the next newer version, in the same snapshot.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2584,7 +2592,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb8\x05\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xea\x05\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2593,7 +2601,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x127\n" +
 	"\targuments\x18\x06 \x01(\v2\x19.tristore.index.ArgumentsR\targuments\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
-	"\tambiguous\x18\b \x01(\bR\tambiguous\x12\x1f\n" +
+	"\tambiguous\x18\b \x01(\bR\tambiguous\x120\n" +
+	"\x14keeps_noncurrent_age\x18\x0f \x01(\bR\x12keepsNoncurrentAge\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
 	"modifiedMs\"\x94\x03\n" +
 	"\x04Kind\x12\x0f\n" +

@@ -33,6 +33,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Arguments = m.Arguments.CloneVT()
 	r.Retry = m.Retry
 	r.Ambiguous = m.Ambiguous
+	r.KeepsNoncurrentAge = m.KeepsNoncurrentAge
 	r.ModifiedMs = m.ModifiedMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -888,6 +889,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Ambiguous != that.Ambiguous {
+		return false
+	}
+	if this.KeepsNoncurrentAge != that.KeepsNoncurrentAge {
 		return false
 	}
 	if this.ModifiedMs != that.ModifiedMs {
@@ -2121,6 +2125,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.KeepsNoncurrentAge {
+		i--
+		if m.KeepsNoncurrentAge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Ambiguous {
 		i--
@@ -4296,6 +4310,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Ambiguous {
 		n += 2
 	}
+	if m.KeepsNoncurrentAge {
+		n += 2
+	}
 	if m.ModifiedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedMs))
 	}
@@ -5353,6 +5370,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ambiguous = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsNoncurrentAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsNoncurrentAge = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedMs", wireType)

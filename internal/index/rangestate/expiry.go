@@ -68,7 +68,11 @@ func (c *change) findAgeStart() (*indexpb.Object, error) {
 		if !isInHistory || err != nil {
 			return nil, err
 		}
-		return loadSuccessor(c.batch, key, version.VersionNumber)
+		successor, err := loadSuccessor(c.batch, key, version.VersionNumber)
+		if successor != nil {
+			successor.ModifiedMs = computeNoncurrentSince(version, successor)
+		}
+		return successor, err
 	}
 }
 

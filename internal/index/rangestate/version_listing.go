@@ -140,7 +140,7 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 		removeUnlistedFields(version, read)
 		listedBytes += version.SizeVT()
 		details.Versions = append(details.Versions, &indexpb.ListedVersion{
-			Key: string(indexkey.Name(key)), Object: version, IsLatest: successor == nil, NoncurrentSinceMs: successor.GetModifiedMs(),
+			Key: string(indexkey.Name(key)), Object: version, IsLatest: successor == nil, NoncurrentSinceMs: computeNoncurrentSince(version, successor),
 		})
 		successor = version
 		previousKey = key

@@ -125,6 +125,9 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 			return 0, err
 		}
 		if nullVersion != nil {
+			if row, err = c.inheritFirstModifiedTime(row, nullVersion); err != nil {
+				return 0, err
+			}
 			c.deleteHistoryRow(nullVersion)
 			c.release(nullVersion.Locators)
 		}

@@ -1,0 +1,34 @@
+package rangestate
+
+import (
+	"cmp"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// inheritFirstModifiedTime returns the row of a null version that replaces nullVersion, which is in the history.
+// If that was the key's newest version, the age of the version below it continues.
+func (c *change) inheritFirstModifiedTime(row []byte, nullVersion *indexpb.Object) ([]byte, error) {
+	if !c.mutation.KeepsNoncurrentAge {
+		return row, nil
+	}
+	newest, err := c.loadFirstHistoryRow()
+	if len(newest) == 0 || newest[0].VersionNumber != nullVersion.VersionNumber {
+		return row, err
+	}
+	var version indexpb.Object
+	if err := indexpb.DecodeRow(row, &version); err != nil {
+		return nil, err
+	}
+	version.FirstModifiedMs = cmp.Or(nullVersion.FirstModifiedMs, nullVersion.ModifiedMs)
+	return indexpb.EncodeRow(&version), nil
+}
+
+// computeNoncurrentSince returns the time from which the age of version counts, or zero if successor is nil.
+// A restored version can be newer than the first of the null versions above it, whose time then does not apply.
+func computeNoncurrentSince(version, successor *indexpb.Object) int64 {
+	if firstMs := successor.GetFirstModifiedMs(); firstMs != 0 && firstMs/1000 >= version.ModifiedMs/1000 {
+		return firstMs
+	}
+	return successor.GetModifiedMs()
+}
