@@ -58,13 +58,13 @@ type extentOrClass[Count uint32 | uint64] interface {
 	GetUnrecoverable() bool
 }
 
-// IsSealedData reports whether repair maintains an extent, or the extents of a class: they have a final or a
+// IsSealedData reports whether an extent, or the extents of a class, count toward the margin: they have a final or a
 // provisional seal, and are neither empty nor quarantined.
 func IsSealedData[Count uint32 | uint64, Extents extentOrClass[Count]](extents Extents) bool {
 	return (extents.GetState() == clusterpb.Extent_SEALED || extents.GetHasProvisionalSeal()) && extents.GetBlockCount() > 0
 }
 
-// IsCopiedByMoves reports whether a move copies an extent, or the extents of a class. Undelete and the older recovery
+// IsCopiedByMoves reports whether moves copy and repair rebuilds an extent, or the extents of a class. Undelete and the older recovery
 // points need the quarantined ones, but one that cannot be decoded must not block a drain.
 func IsCopiedByMoves[Count uint32 | uint64](extents extentOrClass[Count]) bool {
 	return IsSealedData(extents) || extents.GetState() == clusterpb.Extent_QUARANTINED && extents.GetBlockCount() > 0 && !extents.GetUnrecoverable()
@@ -101,7 +101,7 @@ func CountSlotBlocks(summary *clusterpb.GroupSummary) uint64 {
 func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
 	var blockCount uint64
 	for _, class := range summary.GetClasses() {
-		if IsSealedData(class) {
+		if IsCopiedByMoves(class) {
 			blockCount += class.BlockCount * uint64(class.MissingSlots().Count())
 		}
 	}

@@ -130,7 +130,7 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 	for _, group := range s.Groups {
 		usable, extentCount := cluster.SelectSlots(group, s.IsDriveUsable), progress.BacklogExtents
 		for _, class := range s.summaries[group.Id].GetClasses() {
-			if !cluster.IsSealedData(class) {
+			if !cluster.IsCopiedByMoves(class) {
 				continue
 			}
 			if lost := erasure.Geometry(class.Geometry).Slots().Subtract(usable.Subtract(class.MissingSlots())); !lost.IsEmpty() {

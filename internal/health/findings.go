@@ -186,7 +186,7 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		var missing erasure.SlotSet
 		hasUnrecoverable := false
 		for _, class := range s.summaries[groupID].GetClasses() {
-			if cluster.IsSealedData(class) {
+			if cluster.IsCopiedByMoves(class) {
 				missing = missing.Union(s.selectReportedSlots(group, class))
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable
 			}

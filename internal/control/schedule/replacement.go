@@ -75,7 +75,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 // findRebuildingSlots returns those of the group's rebuilding slots that an extent still lacks.
 func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots erasure.SlotSet) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if class.State != clusterpb.Extent_QUARANTINED && !class.Unrecoverable {
+		if !class.Unrecoverable {
 			slots = slots.Union(class.MissingSlots())
 		}
 	}
@@ -87,7 +87,8 @@ func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots erasure
 func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterpb.FormerDrive {
 	return slices.DeleteFunc(slices.Clone(group.FormerDrives), func(former *clusterpb.FormerDrive) bool {
 		isLacking := slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return class.HasProvisionalSeal || class.State != clusterpb.Extent_QUARANTINED && class.MissingSlots().Contains(int(former.Slot))
+			isNeeded := class.State != clusterpb.Extent_QUARANTINED || !class.Unrecoverable
+			return class.HasProvisionalSeal || isNeeded && class.MissingSlots().Contains(int(former.Slot))
 		})
 		return !isLacking || o.Map.Drives[former.DriveId].State == clusterpb.Drive_REMOVED || group.DriveIds[former.Slot] == former.DriveId
 	})

@@ -125,6 +125,16 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		isSelected = l.isAbandoned
 	case cluster.DegradedExtents:
 		maxRanks = map[workIndex]int64{degradedIndex: 0}
+		isSelected = func(row *clusterpb.Extent) bool { return cluster.IsCopiedByMoves(row) && !row.MissingSlots().IsEmpty() }
+		found, err := l.hasClass(group.Id, func(class *clusterpb.ExtentClass) bool {
+			return class.State == clusterpb.Extent_QUARANTINED && cluster.IsCopiedByMoves(class) && !class.MissingSlots().IsEmpty()
+		})
+		if err != nil {
+			return err
+		}
+		if found { // degradedIndex omits them.
+			maxRanks[quarantineIndex] = math.MaxInt64
+		}
 	case cluster.UnrecoverableExtents:
 		// The summary avoids a scan of the degraded extents of every group during a rebuild.
 		if found, err := l.hasClass(group.Id, (*clusterpb.ExtentClass).GetUnrecoverable); !found {

@@ -17,7 +17,7 @@ import (
 func findFirstNeededBlock(clusterMap *cluster.Map, row *clusterpb.Extent) uint32 {
 	online := clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
 	switch {
-	case cluster.IsSealedData(row) && (row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online.Subtract(row.MissingSlots())) < 0):
+	case cluster.IsCopiedByMoves(row) && (row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online.Subtract(row.MissingSlots())) < 0):
 		return 0
 	case row.State == clusterpb.Extent_OPEN:
 		return row.BlockCount // Repair rebuilds the blocks of a provisional seal.

@@ -48,10 +48,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 		return nil
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
-	var slots []int
-	if cluster.IsSealedData(row) { // A quarantined extent is copied, but not rebuilt.
-		slots = slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
-	}
+	slots := slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
 	stepCount := len(slots)
 	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
@@ -78,6 +75,8 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
 	geometry, available := erasure.Geometry(row.Geometry), online.Subtract(row.MissingSlots())
 	switch margin := int32(geometry.Margin(available)); {
+	case row.State == clusterpb.Extent_QUARANTINED: // Only undelete and older recovery points need it.
+		return copyPriority - 1, drive.ClassRepair
 	case int(margin) <= max(geometry.OutageMargin()/2, 1):
 		return margin, drive.ClassRepairCritical
 	case !geometry.IsDurable(available):

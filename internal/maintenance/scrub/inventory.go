@@ -98,7 +98,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	listContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := cluster.VisitExtents(listContext, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
-		if cluster.IsSealedData(row) {
+		if cluster.IsCopiedByMoves(row) {
 			rows = append(rows, row)
 		}
 		return nil
