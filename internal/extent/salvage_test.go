@@ -40,9 +40,9 @@ func TestRecoverUnitDecodesByBlockAndSkipsLostStripes(t *testing.T) {
 	})
 }
 
-// writeWronglyEncodedStripe seals one record, whose unit in wrongSlot differs from the code word under
+// writeWronglyEncodedStripe seals one record, whose units in wrongSlots differ from the code word under
 // valid checksums. It returns the units as they are stored.
-func (f *fixture) writeWronglyEncodedStripe(wrongSlot int) (storedRecord, [][]byte) {
+func (f *fixture) writeWronglyEncodedStripe(wrongSlots ...int) (storedRecord, [][]byte) {
 	t, entry := f.t, f.writeSealedRecords(10_000)[0]
 	extentID, units := entry.Locator.ExtentId, make([][]byte, 12)
 	for slot := range units {
@@ -52,8 +52,10 @@ func (f *fixture) writeWronglyEncodedStripe(wrongSlot int) (storedRecord, [][]by
 	}
 	header, err := format.ParseUnitHeader(units[0], extentID, 0)
 	extenttest.RequireNoError(t, err)
-	units[wrongSlot][2000] ^= 1
-	header.UnitChecksums[wrongSlot] = format.ComputeUnitChecksum(header.Geometry, units[wrongSlot])
+	for _, wrongSlot := range wrongSlots {
+		units[wrongSlot][2000] ^= 1
+		header.UnitChecksums[wrongSlot] = format.ComputeUnitChecksum(header.Geometry, units[wrongSlot])
+	}
 	for slot, unit := range units {
 		copy(unit, header.Encode())
 		extenttest.RequireNoError(t, header.FinishUnit(slot, unit))
@@ -85,4 +87,13 @@ func TestRecoverUnitExcludesWrongParity(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "unit is the original", bytes.Equal(unit, units[0]), true)
 	})
+}
+
+func TestSeveralWronglyEncodedUnitsAreDecoded(t *testing.T) {
+	for _, wrongSlots := range [][]int{{0, 1}, {0, 2}, {0, 1, 2, 4, 7, 9}} {
+		runWithCluster(t, 12, 1, func(_ *testing.T, f *fixture) {
+			record, _ := f.writeWronglyEncodedStripe(wrongSlots...)
+			f.requireReadable(f.startReader(readerConfig{}), record)
+		})
+	}
 }

@@ -31,6 +31,8 @@ type slotContents struct {
 	unreachable   erasure.SlotSet
 	awaited       erasure.SlotSet // Slots with a former drive that did not answer and has not failed.
 	releaseMemory func()
+	// mismatchOffset is the block at which isCodeWord last failed, and starts next, relative to blocks.Start.
+	mismatchOffset uint32
 }
 
 // readAllSlots reads blocks from the medium of every reachable slot, whatever their state. If fewer
@@ -204,25 +206,42 @@ func (c *slotContents) classifyUnits() (classes unitClasses) {
 // isCodeWord reports whether the units in slots agree with each other.
 func (c *slotContents) isCodeWord(slots erasure.SlotSet) bool {
 	codeWord := make([][]byte, c.geometry.Width())
-	for block := c.blocks.Start; block < c.blocks.End; block++ {
+	for range c.blocks.Count() {
 		for slot := range slots.All() {
-			codeWord[slot] = c.getBlock(slot, block)[:drive.BlockPayloadSize]
+			codeWord[slot] = c.getBlock(slot, c.blocks.Start+c.mismatchOffset)[:drive.BlockPayloadSize]
 		}
 		if !c.geometry.IsCodeWord(codeWord, slots) {
 			return false
 		}
+		c.mismatchOffset = (c.mismatchOffset + 1) % c.blocks.Count()
 	}
 	return true
 }
 
 // tryDecodings calls decodeAndVerify with classes. If that fails and the correct units disagree, their
-// writer has encoded one of them wrongly, and it is called again without each one until it succeeds.
+// writer has encoded some of them wrongly. It is then called again without each one, and with ever smaller subsets
+// that agree, until it succeeds.
 func (c *slotContents) tryDecodings(classes unitClasses, decodeAndVerify func(unitClasses) error) error {
 	err := decodeAndVerify(classes)
-	if errors.Is(err, format.ErrCorrupt) && !c.isCodeWord(classes.correct) {
-		for slot := range classes.correct.All() {
-			if decodeAndVerify(unitClasses{correct: classes.correct.Without(slot)}) == nil {
+	if !errors.Is(err, format.ErrCorrupt) || c.isCodeWord(classes.correct) {
+		return err
+	}
+	// maxSubsetCount covers every subset of 12 slots, and every pair of wrong units in the widest code of a gateway.
+	const maxSubsetCount = 4096
+	isVisited := map[erasure.SlotSet]bool{}
+	for queue := []erasure.SlotSet{classes.correct}; len(queue) > 0 && len(isVisited) < maxSubsetCount; queue = queue[1:] {
+		for slot := range queue[0].All() {
+			subset := queue[0].Without(slot)
+			if isVisited[subset] || !c.geometry.IsDecodable(subset) {
+				continue
+			}
+			isVisited[subset] = true
+			agrees := c.isCodeWord(subset)
+			if (agrees || queue[0] == classes.correct) && decodeAndVerify(unitClasses{correct: subset}) == nil {
 				return nil
+			}
+			if !agrees { // The subsets of units that agree give the same result.
+				queue = append(queue, subset)
 			}
 		}
 	}
