@@ -364,3 +364,16 @@ func TestDamageInSlotUnderRebuildIsReported(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuildDelaysVerificationByHalfPeriod(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		group := f.Source.Map().Groups[1].CloneVT()
+		group.SetRebuildingSlots(erasure.SlotSetOf(7))
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true)
+	})
+}

@@ -72,15 +72,15 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 }
 
 // verifyExtent verifies an extent and records the result. The scrub is finished once every slot on an online drive
-// was read. It waits for drives that are offline, but only for half a period and not at an operator's request: they
-// must not keep the other drives from being scrubbed.
+// was read. It waits for offline drives and for rebuilds, but only for half a period and not at an operator's request:
+// they must not keep the other drives from being scrubbed.
 //
 // Missing slots are read up to their first invalid block, because a running rebuild may already have passed it.
 func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
 	startMs, verifiedMs, requestedMs := s.config.Now().UnixMilli(), cluster.FindVerifiedMs(row), clusterMap.Header.ScrubRequestedMs
 	complete, online := findCompleteSlots(row), findOnlineSlots(clusterMap, row)
 	isOverdue := startMs-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs || verifiedMs > startMs
-	if !complete.Subtract(online).IsEmpty() && !isOverdue {
+	if !isOverdue && (!complete.Subtract(online).IsEmpty() || isAnyGroupRebuilding(clusterMap)) {
 		return nil
 	}
 	result := s.verifySlots(ctx, row, online)
@@ -124,6 +124,16 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		s.metrics.verifiedExtents.Inc()
 	}
 	return inspectionErr
+}
+
+// isAnyGroupRebuilding covers the cluster, because the rebuild of one drive reads from the drives of many groups.
+func isAnyGroupRebuilding(clusterMap *cluster.Map) bool {
+	for _, group := range clusterMap.Groups {
+		if !group.RebuildingSlots().IsEmpty() {
+			return true
+		}
+	}
+	return false
 }
 
 func findOnlineSlots(clusterMap *cluster.Map, row *clusterpb.Extent) erasure.SlotSet {

@@ -1,0 +1,27 @@
+# Scrubbing competed with urgent rebuilds
+
+## Found
+
+A model that profiled a site outage on a full-size cluster.
+
+## Symptom
+
+The repair backlog grew from 27 to 39 GB, while the scrubber read 1,120 MB/s and urgent rebuilds 680 MB/s.
+
+## Cause
+
+A drive's scheduler ranks only the operations at that drive. Nothing made scrubbing yield to rebuilds elsewhere.
+
+## Fix
+
+While any group rebuilds a slot, a scrub that is merely due waits, for at most half a period. Requested scrubs do not wait. The
+full-size run was not repeated, so it is unknown whether the backlog now shrinks. Moves that are running still continue, in the
+class below urgent rebuilds.
+
+## Test
+
+`TestRebuildDelaysVerificationByHalfPeriod`.
+
+## Cost
+
+A cluster that is always rebuilding scrubs once per one and a half periods.
