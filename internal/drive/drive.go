@@ -121,11 +121,15 @@ func (d *drive) refreshVolume() (drivefs.Volume, error) {
 // computeReserve returns the space that writes of the class must leave available. Clients stop first;
 // the rest is for repair and rewrites, and the last part for fences and filesystem metadata.
 func (d *drive) computeReserve(volume drivefs.Volume, class Class) int64 {
-	reserve := d.config.ReserveBytes
-	if reserve == 0 {
-		reserve = min(volume.CapacityBytes/20, maxDefaultReserveBytes)
+	if d.config.ReserveBytes == 0 {
+		return ComputeDefaultReserve(volume.CapacityBytes, class)
 	}
-	return scaleReserve(reserve, class)
+	return scaleReserve(d.config.ReserveBytes, class)
+}
+
+// ComputeDefaultReserve returns the space that writes of class must leave available without Config.ReserveBytes.
+func ComputeDefaultReserve(capacityBytes int64, class Class) int64 {
+	return scaleReserve(min(capacityBytes/20, maxDefaultReserveBytes), class)
 }
 
 // scaleReserve converts the reserve of clients to that of class.

@@ -37,6 +37,7 @@ type driveLoad struct {
 	fill            float64
 	slow            bool
 	spareBytes      float64 // Available beyond the headroom and the reservations.
+	writableBytes   float64 // What the drive accepts from compaction, beyond the reservations.
 }
 
 type writableGroup struct {
@@ -78,7 +79,8 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			available, capacity := float64(report.AvailableBytes), float64(max(1, report.CapacityBytes))
 			loads[report.Id] = &driveLoad{
 				slow: report.Slow, fill: 1 - available/capacity,
-				spareBytes: available - min(headroomFraction*capacity, headroomBytes),
+				spareBytes:    available - min(headroomFraction*capacity, headroomBytes),
+				writableBytes: available - float64(drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack)),
 			}
 		}
 	}
@@ -149,8 +151,10 @@ func (g *writableGroup) admits(request *controlpb.Allocation) bool {
 	if request.RepackWidth == 0 {
 		return g.acceptsIngest
 	}
-	lacksHeadroom := request.NeedsHeadroom && slices.ContainsFunc(g.drives, func(load *driveLoad) bool {
-		return load.spareBytes < g.computeSlotBytes(float64(request.OutputBytes))
+	// An output that fails halfway would fill the reserve until its quarantine ends.
+	slotBytes := g.computeSlotBytes(float64(request.OutputBytes))
+	lacksHeadroom := slices.ContainsFunc(g.drives, func(load *driveLoad) bool {
+		return request.NeedsHeadroom && load.spareBytes < slotBytes || request.UseReserve && load.writableBytes < slotBytes
 	})
 	return g.acceptsRepacked && len(g.drives) == int(request.RepackWidth) && (!g.isFull || request.UseReserve) && !lacksHeadroom
 }

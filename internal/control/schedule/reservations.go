@@ -3,6 +3,9 @@ package schedule
 // reservationPeriodMs covers the time until the reports of drives show an output of the repacker.
 const reservationPeriodMs = 5000
 
+// minOutputBytesPerMs estimates how long the repacker needs for an output.
+const minOutputBytesPerMs = 7000
+
 // reservation is the space of a recently allocated output.
 type reservation struct {
 	groupID     uint32
@@ -12,12 +15,16 @@ type reservation struct {
 
 func (a *Allocator) addReservation(added reservation) {
 	group, ageMs := a.byID[added.groupID], a.nowMs-added.startMs
-	if group == nil || added.outputBytes == 0 || ageMs < 0 || ageMs > reservationPeriodMs {
+	if group == nil || added.outputBytes == 0 || ageMs < 0 || ageMs > reservationPeriodMs+int64(added.outputBytes/minOutputBytesPerMs) {
 		return
 	}
 	a.reservations = append(a.reservations, added)
+	slotBytes := group.computeSlotBytes(float64(added.outputBytes))
 	for _, load := range group.drives {
-		load.spareBytes -= group.computeSlotBytes(float64(added.outputBytes))
+		load.writableBytes -= slotBytes // The reserve has no slack, so this lasts until the output is written.
+		if ageMs <= reservationPeriodMs {
+			load.spareBytes -= slotBytes
+		}
 	}
 }
 
