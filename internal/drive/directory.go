@@ -82,6 +82,7 @@ func (c *directory) check(current *drive) (*drive, error) {
 	if current != nil {
 		if current.getFailure() == nil && current.checkDirectory() == nil {
 			current.closeIdleFiles()
+			current.expireExtentDeletions()
 		}
 		if !current.isQuiescent() {
 			return current, nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivepb"
@@ -46,6 +47,8 @@ type drive struct {
 	fences      *drivepb.Fences
 	writers     map[fileKey]*fileWriter
 	queuedBytes int
+	// deletionTimes has the recently deleted extents by ID.
+	deletionTimes map[uint64]time.Time
 	// syncedGroups has the groups whose directories are known to be durable.
 	syncedGroups map[uint32]bool
 	// groupBytes has the total file size of each group. Every listing of the group corrects it.
@@ -62,7 +65,7 @@ func openDrive(shared *environment, filesystem drivefs.FS, root drivefs.Volume, 
 		logger:          shared.config.Logger.With("drive", fmt.Sprintf("%016x", loaded.driveID), "path", filesystem.Path()),
 		scheduler:       newScheduler(shared.config.Source),
 		superblockToken: make(chan struct{}, 1), nextSuperblockCopy: max(staleCopy, 0),
-		fences:  loaded.fences,
+		fences: loaded.fences, deletionTimes: map[uint64]time.Time{},
 		writers: map[fileKey]*fileWriter{}, syncedGroups: map[uint32]bool{}, groupBytes: map[uint32]int64{},
 	}
 	d.filesystem = pinnedFS{FS: filesystem, checkDirectory: d.checkDirectory}

@@ -97,6 +97,9 @@ func (s *Service) registerHandlers() {
 		if err := s.checkMapGeneration(call.key.groupID(), call.Generation); err != nil && call.Generation != 0 {
 			return nil, rpc.Payload{}, err
 		}
+		if call.IsExtentDeleted {
+			call.drive.recordExtentDeletion(call.ExtentId)
+		}
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount, call.Generation)
 	})
 	fenceGroupMethod.Handle(s.config.Transport, s.handleFenceGroup)

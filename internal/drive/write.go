@@ -30,6 +30,9 @@ func (d *drive) submitWrite(key fileKey, generation uint64, write operation) {
 	if err == nil {
 		err = d.failure
 	}
+	if _, isDeleted := d.deletionTimes[key.extentID]; err == nil && isDeleted {
+		err = fmt.Errorf("%w: extent %016x is deleted", ErrFenced, key.extentID)
+	}
 	if err == nil && !write.isRepair {
 		err = d.checkFencesLocked(key, generation)
 	}

@@ -19,6 +19,17 @@ type erasureLocation struct {
 	name   string
 	node   *clusterpb.Node
 	report *clusterpb.ErasureReport
+	// groupVersion is the map version of the last change of a group that can have files in the location.
+	groupVersion uint64
+}
+
+// getErasedBeforeMs disregards a sweep that preceded a change of a group. A file belongs to the sweep of its group while
+// its drive has the slot, and otherwise to that of its node, so sweeps with different assignments can both miss it.
+func (l erasureLocation) getErasedBeforeMs() int64 {
+	if mapVersion := l.report.GetMapVersion(); mapVersion != 0 && mapVersion < l.groupVersion {
+		return 0
+	}
+	return l.report.GetErasedBeforeMs()
 }
 
 func (l erasureLocation) describe() adminapi.ErasureLocation {
@@ -30,9 +41,13 @@ func (l erasureLocation) describe() adminapi.ErasureLocation {
 }
 
 func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
+	groupVersions := map[uint32]uint64{} // A node's locations have the group ID 0.
+	for groupID, group := range s.Groups {
+		groupVersions[groupID], groupVersions[0] = group.ModifiedVersion, max(groupVersions[0], group.ModifiedVersion)
+	}
 	addLocations := func(node *clusterpb.Node, groupID uint32, name string, kinds ...clusterpb.ErasureReport_Kind) {
 		for _, kind := range kinds {
-			location := erasureLocation{kind: kind, name: name, node: node}
+			location := erasureLocation{kind: kind, name: name, node: node, groupVersion: groupVersions[groupID]}
 			for _, report := range s.heartbeats[node.GetId()].GetErasureReports() {
 				if report.Kind == kind && report.GroupId == groupID && !node.Down {
 					location.report = report
@@ -71,7 +86,7 @@ func (s *Snapshot) DescribeErasure() adminapi.Erasure {
 	deletedBeforeMs := max(s.Header.ErasureRequestedMs, s.Now.UnixMilli()-s.Settings().ErasurePeriodMs)
 	erasure := adminapi.Erasure{DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Remaining: []adminapi.ErasureLocation{}, Removed: []adminapi.ErasureLocation{}}
 	for _, location := range s.listErasureLocations() {
-		if location.report.GetErasedBeforeMs() < deletedBeforeMs {
+		if location.getErasedBeforeMs() < deletedBeforeMs {
 			erasure.Remaining = append(erasure.Remaining, location.describe())
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // sweepTolerance is the time that a sweep may need after the end of a file's quarantine.
@@ -49,6 +51,8 @@ func (r *ErasureReports) List() []*clusterpb.ErasureReport {
 // FileSweep is the result of a search for unneeded shard files.
 type FileSweep struct {
 	StartMs int64
+	// Map is at most as new as the map that assigned the slots to drives.
+	Map *cluster.Map
 	// FileCount includes the files that are not in Quarantine.
 	FileCount  int
 	Quarantine FileQuarantine
@@ -59,6 +63,9 @@ type FileSweep struct {
 // BuildReport claims no erasure while a file remains, because the age of its contents is unknown.
 func (s FileSweep) BuildReport(kind clusterpb.ErasureReport_Kind, groupID uint32, settings *clusterpb.Settings) *clusterpb.ErasureReport {
 	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, DeadlineMs: s.StartMs + settings.ErasurePeriodMs + sweepTolerance.Milliseconds()}
+	if s.Map != nil && s.Map.Supports(release.Release040) {
+		report.MapVersion = s.Map.Version
+	}
 	for _, start := range s.Quarantine {
 		report.DeadlineMs = min(report.DeadlineMs, start.Add(sweepTolerance).UnixMilli()+settings.QuarantinePeriodMs)
 	}

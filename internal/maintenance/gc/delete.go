@@ -122,11 +122,17 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	}
 	clusterMap := c.Source.Map()
 	var deletions errgroup.Group
-	for slot, driveID := range state.Group.DriveIds {
+	deleteFile := func(slot int, driveID uint64) {
 		if clusterMap.IsDriveOnline(driveID) {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
-			deletions.Go(func() error { return c.config.Drives.Delete(ctx, shard) })
+			deletions.Go(func() error { return c.config.Drives.DeleteFinally(ctx, clusterMap, shard) })
 		}
+	}
+	for slot, driveID := range state.Group.DriveIds {
+		deleteFile(slot, driveID)
+	}
+	if move := state.Group.Move; move != nil {
+		deleteFile(int(move.Slot), move.DestinationDriveId)
 	}
 	return deletions.Wait()
 }

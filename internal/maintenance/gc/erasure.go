@@ -25,6 +25,7 @@ const (
 // groupErasure is what the last sweep of a group has found.
 type groupErasure struct {
 	erasedBeforeMs int64
+	mapVersion     uint64
 	// remainingIntervals precede the next sweep on behalf of an erasure.
 	remainingIntervals int
 }
@@ -38,7 +39,8 @@ func (s *sweeper) advanceErasureSchedule(clusterMap *cluster.Map, groupID uint32
 	}
 	erasure.remainingIntervals--
 	nowMs := s.Clock.Now().UnixMilli()
-	return erasure.remainingIntervals < 0 && cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+	isDue := cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+	return erasure.remainingIntervals < 0 && (isDue || clusterMap.Groups[groupID].ModifiedVersion > erasure.mapVersion)
 }
 
 // computeFirstSweepPeriodMs returns the time within which a new maintainer sweeps a group. A sweep connects to all
@@ -77,7 +79,7 @@ func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files 
 	if !clusterMap.HasErasurePeriod() {
 		return
 	}
-	erasure := &groupErasure{erasedBeforeMs: files.StartMs, remainingIntervals: len(rows) / rowsPerInterval}
+	erasure := &groupErasure{erasedBeforeMs: files.StartMs, mapVersion: files.Map.Version, remainingIntervals: len(rows) / rowsPerInterval}
 	s.erasures[groupID] = erasure
 	for _, report := range []*clusterpb.ErasureReport{
 		files.BuildReport(clusterpb.ErasureReport_STRAY_FILES, groupID, clusterMap.Settings()),

@@ -93,7 +93,7 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Quarantine: s.getQuarantine(groupID)}
+	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Map: s.Source.Map(), Quarantine: s.getQuarantine(groupID)}
 	strays, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
@@ -172,7 +172,7 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	if err := s.config.Drives.Delete(ctx, shard); err != nil {
+	if err := s.config.Drives.DeleteFinally(ctx, s.Source.Map(), shard); err != nil {
 		return err
 	}
 	s.metrics.strayFiles.Inc()

@@ -52,7 +52,7 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	s.staleFiles = map[drive.Shard]bool{}
 	s.sweepCount++
 	maps.Copy(s.quarantine, s.config.QuarantineFile.LoadOnce(ctx))
-	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Quarantine: s.quarantine}
+	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Map: clusterMap, Quarantine: s.quarantine}
 	// A drive that did not answer keeps its quarantines. It may not have been opened yet.
 	isUnlisted := map[uint64]bool{}
 	for _, local := range clusterMap.Drives {
