@@ -34,6 +34,7 @@ type drive struct {
 	scheduler *scheduler
 
 	superblockStall stallCounter
+	hasReadError    atomic.Bool
 	hasWriteError   atomic.Bool
 
 	// superblockToken is held while the superblock is written. It guards the next three fields.

@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
 
-// A write or a sync succeeds on a file that was unlinked, replaced, truncated or rolled back. The checks in this
+// A write or a sync succeeds on a file that was unlinked, replaced, truncated or rolled back. The first checks in this
 // file return ErrAbsent for such a file, and close it, so that the next operation opens what a restart would find.
 
 // checkFile detects the changes of the open file since its last write.
@@ -70,4 +70,20 @@ func (w *fileWriter) discardFile(cause error) error {
 	}
 	w.drive.logger.Warn("shard file was deleted or modified by another program", "file", w.key.path(), "error", cause)
 	return fmt.Errorf("%w: the file was deleted or modified: %s", ErrAbsent, cause.Error())
+}
+
+// readBack reads the blocks of a repair on a drive that has had a read error. A write remaps a bad sector, so
+// another error fails the drive. Repair would otherwise count shards that cannot be read.
+func (w *fileWriter) readBack(isRepair bool, firstBlock, endBlock uint32) error {
+	if !isRepair || !w.drive.hasReadError.Load() {
+		return nil
+	}
+	file, err := w.drive.filesystem.Open(w.key.path(), drivefs.ModeRead)
+	if err != nil {
+		return err
+	}
+	blocks := buffer.Get(int(endBlock-firstBlock) * BlockSize)
+	defer blocks.Release()
+	_, err = file.ReadAt(blocks.Bytes, int64(firstBlock)*BlockSize)
+	return errors.Join(err, file.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,5 +84,23 @@ func TestStatOfOperatingSystemFileFollowsItsPath(t *testing.T) {
 		if _, statErr := file.Stat(); errors.Join(err, file.Close()) != nil || !errors.Is(statErr, os.ErrNotExist) {
 			t.Errorf("%s: errors %v and %v, expected nil and ErrNotExist", name, err, statErr)
 		}
+	}
+}
+
+func TestDriveFailsOnlyIfARepairedBlockStaysUnreadable(t *testing.T) {
+	for staysUnreadable, expected := range map[bool]error{false: nil, true: drive.ErrUnavailable} {
+		runWithFixture(t, 1, func(f *fixture) {
+			f.requireError(f.appendBlocks(0, 1), nil)
+			isUnreadable := true
+			f.node.Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+				isUnreadable = isUnreadable && (operation != drivefs.OperationWrite || staysUnreadable)
+				if operation == drivefs.OperationRead && name == drive.ShardFilePath(f.shard.ExtentID, 0) && isUnreadable {
+					return syscall.EIO
+				}
+				return nil
+			})
+			f.requireError(f.readBlocks(f.shard, 0, 1), drive.ErrCorrupt)
+			f.requireError(f.repairBlocks(0, 1), expected)
+		})
 	}
 }

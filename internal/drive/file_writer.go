@@ -191,7 +191,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 	w.file.SetBlockingWrites(batch[len(batch)-1].prefersLatency)
 	// Stripes are encoded concurrently, so their units arrive in any order. Each contiguous run costs a sync.
 	slices.SortStableFunc(batch, func(a, b operation) int { return cmp.Compare(a.firstBlock, b.firstBlock) })
-	parts := make([][]byte, 0, len(batch))
+	parts, isRepair := make([][]byte, 0, len(batch)), batch[0].isRepair
 	for len(batch) > 0 {
 		firstBlock, nextBlock := batch[0].firstBlock, batch[0].firstBlock
 		for ; len(batch) > 0 && batch[0].firstBlock == nextBlock; batch = batch[1:] {
@@ -199,6 +199,9 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 			nextBlock += uint32(len(batch[0].blocks) / BlockSize)
 		}
 		if err := w.file.WriteAt(parts, int64(firstBlock)*BlockSize); err != nil {
+			return err
+		}
+		if err := w.readBack(isRepair, firstBlock, nextBlock); err != nil {
 			return err
 		}
 		parts = parts[:0]

@@ -52,7 +52,7 @@ func (d *drive) readFile(key fileKey, mode drivefs.Mode, firstBlock uint32, bloc
 	switch {
 	case err == nil:
 		defer file.Close()
-		return readBlocks(file, key, firstBlock, blocks)
+		return d.readBlocks(file, key, firstBlock, blocks)
 	case errors.Is(err, fs.ErrNotExist):
 		clear(blocks)
 		return slices.Repeat(BlockStates{BlockAbsent}, len(blocks)/BlockSize), nil
@@ -64,7 +64,7 @@ func (d *drive) readFile(key fileKey, mode drivefs.Mode, firstBlock uint32, bloc
 }
 
 // readBlocks bisects the range after a read error, so that an unreadable sector costs one block.
-func readBlocks(file drivefs.File, key fileKey, firstBlock uint32, blocks []byte) (BlockStates, error) {
+func (d *drive) readBlocks(file drivefs.File, key fileKey, firstBlock uint32, blocks []byte) (BlockStates, error) {
 	count, err := file.ReadAt(blocks, int64(firstBlock)*BlockSize)
 	if err == nil {
 		clear(blocks[count:])
@@ -73,16 +73,17 @@ func readBlocks(file drivefs.File, key fileKey, firstBlock uint32, blocks []byte
 	if isResourceShortage(err) {
 		return nil, err
 	}
+	d.hasReadError.Store(true)
 	half := len(blocks) / BlockSize / 2
 	if half == 0 {
 		clear(blocks)
 		return BlockStates{BlockCorrupt}, nil
 	}
-	firstStates, err := readBlocks(file, key, firstBlock, blocks[:half*BlockSize])
+	firstStates, err := d.readBlocks(file, key, firstBlock, blocks[:half*BlockSize])
 	if err != nil {
 		return nil, err
 	}
-	secondStates, err := readBlocks(file, key, firstBlock+uint32(half), blocks[half*BlockSize:])
+	secondStates, err := d.readBlocks(file, key, firstBlock+uint32(half), blocks[half*BlockSize:])
 	return append(firstStates, secondStates...), err
 }
 
