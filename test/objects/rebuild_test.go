@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The two remaining drives of the site are too few to fence a 6+6 group without the failed ones.
@@ -45,4 +47,29 @@ func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 		})
 		f.requireContent(1, "key", data)
 	})
+}
+
+// Six slots are online, which decode the extent but do not fence its group. The running machines have spare drives.
+func TestTwoMachinesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the extent has 6 online shards, expected 8`})
+	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
+		f.putObject("key", generateBytes(1, 200_000))
+		extentID, client := f.getFirstLocator("key").ExtentId, f.Node(0).Control
+		f.waitUntilCollected()
+		f.Kill(f.ListSite(2)...)
+		f.WaitUntil(func() error {
+			if !client.Map().FindUnavailableSites()[2] {
+				return errors.New("the site is not dark")
+			}
+			return nil
+		})
+		f.Kill(f.ListSite(1)[2:]...) // Only one of them is a voter.
+		time.Sleep(time.Minute)
+		row, err := client.GetExtent(t.Context(), extentID)
+		requireError(t, err, nil)
+		online := client.Map().FindOnlineSlots(client.Map().Groups[cluster.ExtentGroupID(extentID)])
+		if shardCount := online.Subtract(row.MissingSlots()).Count(); shardCount != 8 {
+			t.Errorf("the extent has %d online shards, expected 8", shardCount)
+		}
+	}, "rebuild_delay=10s")
 }
