@@ -72,6 +72,8 @@ const (
 	// RepackableExtents are sealed and recoverable, have an epoch at or below the collectable epoch, and
 	// have a repack reason that is due.
 	RepackableExtents
+	// UrgentRepackableExtents are those of RepackableExtents whose reason satisfies IsUrgent. It needs release.Release040.
+	UrgentRepackableExtents
 )
 
 // ExtentQuery selects a page of extent rows in ID order.

@@ -194,7 +194,7 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 
 func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
 	filter := cluster.ExtentFilter(request.Filter)
-	if filter > cluster.RepackableExtents || request.Limit > control.MaxExtentsPerPage || len(request.ExtentIds) > control.MaxExtentsPerPage {
+	if filter > cluster.UrgentRepackableExtents || request.Limit > control.MaxExtentsPerPage || len(request.ExtentIds) > control.MaxExtentsPerPage {
 		return nil, fmt.Errorf("list extents with filter %d, limit %d and %d IDs: %w", filter, request.Limit, len(request.ExtentIds), control.ErrInvalidRequest)
 	}
 	if filter == cluster.CollectableExtents { // It selects the expired quarantines.

@@ -155,8 +155,11 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		if unindexedIDs, err = l.listUnassessedExtents(group.Id, query.AfterID); err != nil {
 			return err
 		}
-	case cluster.RepackableExtents:
+	case cluster.RepackableExtents, cluster.UrgentRepackableExtents:
 		maxRanks = map[workIndex]int64{repackIndex: l.NowMs - settings.RepackAgeMs}
+		if query.Filter == cluster.UrgentRepackableExtents {
+			maxRanks[repackIndex] = 0
+		}
 		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
 		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs), openIndex: 0}

@@ -22,7 +22,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +85,7 @@ func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
 	runner.Schedule("collect extents", c.collectGroups)
-	runner.Schedule("repack extents", (&repacker{collector: c, outputLimit: math.MaxUint64}).repackDueExtents)
+	runner.Schedule("repack extents", (&repacker{collector: c, outputLimits: map[clusterpb.RepackReason]uint64{}}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
 	runner.Schedule("search the index for unrecoverable extents", c.collectUnrecoverable)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxRepackCandidates bounds the extents that one round considers.
+	// maxRepackCandidates bounds the extents that one round considers for each urgent reason, and for the others together.
 	maxRepackCandidates = 4096
 	// concurrentMeasurements is the number of emptied inputs that are measured at once.
 	concurrentMeasurements = 4
@@ -30,39 +30,67 @@ const (
 // repacker finds the referenced records of the due extents in its node's groups, and has them rewritten.
 type repacker struct {
 	*collector
-	// outputLimit shrinks after failures. A failed output occupies space until its quarantine ends, and a
+	// outputLimits shrink after failures. A failed output occupies space until its quarantine ends, and a
 	// smaller one may fit into the reserve of a full drive, or between two faults.
-	outputLimit uint64
+	outputLimits map[clusterpb.RepackReason]uint64
 }
 
+// repackDueExtents keeps the reasons independent, because each may use different space. Each has its own candidates
+// and output limit, and a failure ends the round only for its reason.
 func (r *repacker) repackDueExtents(ctx context.Context) error {
-	clusterMap := r.Source.Map()
-	if !clusterMap.Supports(release.Repacking) {
+	if !r.Source.Map().Supports(release.Repacking) {
 		return nil
 	}
+	rows, err := maintenance.CallWithTimeout(ctx, r.listCandidates)
+	if err != nil {
+		return err
+	}
+	var inputErr, outputErr error
+	for batch := r.selectBatch(rows); len(batch.Inputs) > 0; batch = r.selectBatch(rows) {
+		outputLimit := r.getOutputLimit(batch.Reason)
+		readErr, err := r.rewriteBatch(ctx, batch)
+		if err == nil {
+			rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.Inputs, row) })
+			r.outputLimits[batch.Reason] = outputLimit * outputLimitFactor
+			inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
+			continue
+		}
+		rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return repack.GetBatchReason(row) == batch.Reason })
+		r.outputLimits[batch.Reason] = max(outputLimit/outputLimitFactor, minOutputLimit)
+		// The drives lack headroom until a quarantine ends, and the next round makes a new plan.
+		if !errors.Is(err, cluster.ErrNoWritableGroup) && !errors.Is(err, repack.ErrOutdatedPlan) {
+			outputErr = cmp.Or(outputErr, err)
+		}
+	}
+	return errors.Join(inputErr, outputErr)
+}
+
+// listCandidates returns the first due rows. If there are more, it lists the urgent ones separately, so that
+// the backlog of a paused reason hides none of them.
+func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, error) {
+	clusterMap := r.Source.Map()
 	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListMaintainedGroups(r.NodeID), Filter: cluster.RepackableExtents, Limit: maxRepackCandidates}
-	rows, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]*clusterpb.Extent, error) { return r.Table.ListExtents(ctx, query) })
-	var inputErr error
-	for err == nil {
-		batch := r.selectBatch(rows)
-		if len(batch.Inputs) == 0 {
-			break
-		}
-		rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.Inputs, row) })
-		var readErr error
-		readErr, err = r.rewriteBatch(ctx, batch)
-		if err != nil {
-			r.outputLimit = max(r.outputLimit/outputLimitFactor, minOutputLimit)
-			break
-		}
-		r.outputLimit *= outputLimitFactor
-		inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
+	rows, err := r.Table.ListExtents(ctx, query)
+	if err != nil || len(rows) < query.Limit {
+		return rows, err
 	}
-	// The drives lack headroom until a quarantine ends, and the next round makes a new plan.
-	if errors.Is(err, cluster.ErrNoWritableGroup) || errors.Is(err, repack.ErrOutdatedPlan) {
-		return inputErr
+	if clusterMap.Supports(release.Release040) {
+		query.Filter = cluster.UrgentRepackableExtents
 	}
-	return errors.Join(inputErr, err)
+	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return cluster.IsUrgent(row.RepackReason) })
+	rowCounts := map[clusterpb.RepackReason]int{}
+	err = cluster.VisitExtents(ctx, r.Table, query, func(row *clusterpb.Extent) error {
+		if rowCounts[row.RepackReason]++; cluster.IsUrgent(row.RepackReason) && rowCounts[row.RepackReason] <= maxRepackCandidates {
+			rows = append(rows, row)
+		}
+		return nil
+	})
+	return rows, err
+}
+
+func (r *repacker) getOutputLimit(reason clusterpb.RepackReason) uint64 {
+	maxBytes := r.Source.Map().Settings().ExtentMaxBytes
+	return min(cmp.Or(r.outputLimits[reason], maxBytes), maxBytes)
 }
 
 // selectBatch omits the rows whose rewrite is paused, and those that another node maintains by now.
@@ -78,8 +106,7 @@ func (r *repacker) selectBatch(rows []*clusterpb.Extent) repack.Batch {
 			clusterMap.GroupMaintainer(clusterMap.Groups[cluster.ExtentGroupID(row.Id)]) != r.NodeID
 	})
 	settings, nowMs := clusterMap.Settings(), r.Clock.Now().UnixMilli()
-	r.outputLimit = min(r.outputLimit, settings.ExtentMaxBytes)
-	return repack.SelectBatch(rows, r.outputLimit, func(row *clusterpb.Extent) bool {
+	return repack.SelectBatch(rows, r.getOutputLimit(repack.SelectBatchReason(rows)), func(row *clusterpb.Extent) bool {
 		return nowMs-row.SealedMs >= 2*settings.RepackAgeMs || row.SealedMs > nowMs
 	})
 }
@@ -96,7 +123,7 @@ func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readEr
 		_, scanErr := r.measureLiveBytes(ctx, row, func(_ context.Context, entries []format.RecordEntry) error {
 			for index := 0; index < len(entries) && err == nil; index++ {
 				plan.AddRecord(entries[index])
-				if plan.IsFull(r.outputLimit, r.config.Rewriter.Limits) {
+				if plan.IsFull(r.getOutputLimit(batch.Reason), r.config.Rewriter.Limits) {
 					executePlan()
 				}
 			}

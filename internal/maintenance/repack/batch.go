@@ -32,6 +32,25 @@ func (b *Batch) addUntilFull(rows []*clusterpb.Extent, outputBytes uint64) {
 	}
 }
 
+// GetBatchReason returns the reason of the batches that take row.
+func GetBatchReason(row *clusterpb.Extent) clusterpb.RepackReason {
+	if row.RepackReason == clusterpb.RepackReason_MERGE {
+		return clusterpb.RepackReason_PACK
+	}
+	return row.RepackReason
+}
+
+// SelectBatchReason returns the reason of the next batch from rows. Compaction is first, because it frees the
+// space that the others may lack.
+func SelectBatchReason(rows []*clusterpb.Extent) clusterpb.RepackReason {
+	for _, reason := range []clusterpb.RepackReason{clusterpb.RepackReason_COMPACT, clusterpb.RepackReason_REENCODE, clusterpb.RepackReason_ERASE} {
+		if slices.ContainsFunc(rows, func(row *clusterpb.Extent) bool { return row.RepackReason == reason }) {
+			return reason
+		}
+	}
+	return clusterpb.RepackReason_PACK
+}
+
 // SelectBatch returns the next batch from rows, all of which are due. It has no inputs if the rows
 // should wait for others: an output is partly filled only if it is urgent, or if an input is overdue.
 func SelectBatch(rows []*clusterpb.Extent, outputBytes uint64, isOverdue func(*clusterpb.Extent) bool) Batch {
@@ -39,17 +58,12 @@ func SelectBatch(rows []*clusterpb.Extent, outputBytes uint64, isOverdue func(*c
 	for _, row := range slices.SortedFunc(slices.Values(rows), func(a, b *clusterpb.Extent) int { return cmp.Compare(a.SealedMs, b.SealedMs) }) {
 		byReason[row.RepackReason] = append(byReason[row.RepackReason], row)
 	}
-	// Compaction is first, because it frees the space that the others may lack.
-	for _, reason := range []clusterpb.RepackReason{clusterpb.RepackReason_COMPACT, clusterpb.RepackReason_REENCODE, clusterpb.RepackReason_ERASE} {
-		if len(byReason[reason]) > 0 {
-			batch := Batch{Reason: reason}
-			batch.addUntilFull(byReason[reason], outputBytes)
-			return batch
-		}
+	batch := Batch{Reason: SelectBatchReason(rows)}
+	batch.addUntilFull(byReason[batch.Reason], outputBytes)
+	if batch.Reason != clusterpb.RepackReason_PACK {
+		return batch
 	}
 
-	batch := Batch{Reason: clusterpb.RepackReason_PACK}
-	batch.addUntilFull(byReason[clusterpb.RepackReason_PACK], outputBytes)
 	packCount := len(batch.Inputs)
 	small := byReason[clusterpb.RepackReason_MERGE]
 	slices.SortStableFunc(small, func(a, b *clusterpb.Extent) int { return cmp.Compare(countLiveBytes(a), countLiveBytes(b)) })
