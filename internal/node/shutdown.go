@@ -50,13 +50,14 @@ func (n *Node) Shutdown(drainTimeout time.Duration) error {
 	}
 }
 
-// handOffWork seals the open extents, and then transfers the leaderships.
+// handOffWork seals the open extents, sends the pending hints, and then transfers the leaderships.
 func (n *Node) handOffWork() {
-	var seals, handOffs []func(context.Context) error
+	var handOffs []func(context.Context) error
+	reports := []func(context.Context) error{n.Control.FlushHints}
 	if n.writer != nil {
-		seals = append(seals, n.writer.Close)
+		reports = append(reports, n.writer.Close)
 	}
-	n.runShutdownSteps("seal extents", handOffTimeout, seals...)
+	n.runShutdownSteps("seal extents and send hints", handOffTimeout, reports...)
 	if server := n.IndexServer(); server != nil {
 		handOffs = append(handOffs, server.Host().HandOffLeadership)
 	}

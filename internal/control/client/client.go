@@ -94,9 +94,10 @@ type Client struct {
 	requestOrigin   uint64
 	requestSequence atomic.Uint64
 
-	heartbeatWake chan struct{}
-	refreshWake   chan struct{}
-	mapSources    chan uint32
+	heartbeatWake  chan struct{}
+	hintFlushToken chan struct{} // Held during FlushHints.
+	refreshWake    chan struct{}
+	mapSources     chan uint32
 	// discoveryToken is held by the one goroutine that searches for the leader.
 	discoveryToken chan struct{}
 	// searchPacer is guarded by discoveryToken.
@@ -133,6 +134,7 @@ func New(config Config) (*Client, error) {
 		seeds:          make(map[uint32]*clusterpb.Node, len(config.Seeds)),
 		requestOrigin:  rand.Uint64(),
 		heartbeatWake:  make(chan struct{}, 1),
+		hintFlushToken: make(chan struct{}, 1),
 		refreshWake:    make(chan struct{}, 1),
 		mapSources:     make(chan uint32, 1),
 		discoveryToken: make(chan struct{}, 1),

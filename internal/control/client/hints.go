@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -40,14 +41,33 @@ func (c *Client) ReportGarbage(released []*clusterpb.ExtentBytes) {
 
 func (c *Client) runHintFlushes() {
 	for timing.Sleep(c.lifetime, hintFlushInterval) {
-		hints := c.takeHints()
-		if len(hints.Garbage)+len(hints.Damage) == 0 {
-			continue
-		}
-		if _, err := c.execute(c.lifetime, &controlpb.Command{Operation: &controlpb.Command_Hints{Hints: hints}}); err != nil {
+		if err := c.FlushHints(c.lifetime); err != nil {
 			c.logger.Debug("report garbage and damage", "error", err)
 		}
 	}
+}
+
+// FlushHints returns when control has all earlier reports of garbage and damage. After an error they are pending
+// again. Control may then count garbage twice, which only causes an early measurement.
+func (c *Client) FlushHints(ctx context.Context) error {
+	select {
+	case c.hintFlushToken <- struct{}{}:
+		defer func() { <-c.hintFlushToken }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	hints := c.takeHints()
+	if len(hints.Garbage)+len(hints.Damage) == 0 {
+		return nil
+	}
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Hints{Hints: hints}})
+	if err != nil {
+		c.ReportGarbage(hints.Garbage)
+		for _, damage := range hints.Damage {
+			c.ReportDamage(damage.ExtentId, damage.Slots())
+		}
+	}
+	return err
 }
 
 func (c *Client) takeHints() *controlpb.Hints {
