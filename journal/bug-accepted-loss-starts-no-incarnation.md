@@ -18,6 +18,9 @@ The command is now a metadata recovery. It stops the named replicas durably, and
 Both commands return only when the new groups have checkpoints, because another recovery would begin from the abandoned history until then.
 A restoring store also replaces a removed replica, which would wait forever for a proof from the lost group.
 
+The first version copied only the applied rows. A run on real processes then lost a bucket that had been created just before the copies, because applied rows are not synced.
+The replicas with the most up-to-date Raft log now apply the rest of it first.
+
 Advancing the counters inside the old group was rejected: the two histories would still share log positions. Applying the change log to the copies was rejected too:
 copies that were restored together can have served, so the log can hold two histories at one position.
 

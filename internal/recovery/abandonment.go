@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance/backup"
@@ -14,7 +18,10 @@ import (
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
+
+const maxConcurrentLogs = 64
 
 // AcceptDataLoss replaces each group that has no quorum without nodeNames. The new incarnation begins from the newest
 // running replica, and ignores the recovery extents, which can belong to another history. lostNodeNames and the result
@@ -137,6 +144,54 @@ func (s *Service) abandonReplicas(_ context.Context, request *recoverypb.Abandon
 	return &rpc.Empty{}, host.AbandonReplicas(func(descriptor *replication.Descriptor) bool {
 		return slices.ContainsFunc(request.Spans, backup.GetKeySpan(descriptor).Overlaps)
 	})
+}
+
+// applyAbandonedLogs makes the abandoned replicas with the most up-to-date log of each group apply it. Applied rows are
+// not synced, so the last acknowledged writes of a copy can be only in its log.
+func (c *Client) applyAbandonedLogs(ctx context.Context, store string) error {
+	surveyed := c.surveyStores(ctx, store)
+	newestLogs := map[uint64][]uint64{}
+	holderIDs := map[uint64][]uint32{}
+	for nodeID, survey := range surveyed {
+		for _, survivor := range survey.Replicas {
+			if !survivor.IsAbandoned || survivor.Position == nil {
+				continue
+			}
+			groupID, log := survivor.GroupDescriptor.GroupId, []uint64{survivor.GroupDescriptor.Generation, survivor.LastTerm, survivor.LastIndex}
+			switch order := slices.Compare(log, newestLogs[groupID]); {
+			case order > 0:
+				newestLogs[groupID], holderIDs[groupID] = log, []uint32{nodeID}
+			case order == 0:
+				holderIDs[groupID] = append(holderIDs[groupID], nodeID)
+			}
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentLogs)
+	for groupID, nodeIDs := range holderIDs {
+		for _, nodeID := range nodeIDs {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, storeOpenTimeout)
+				defer cancel()
+				_, err := applyLogMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, &recoverypb.ApplyLogRequest{Store: store, GroupId: groupID})
+				return err
+			})
+		}
+	}
+	return calls.Wait()
+}
+
+func (s *Service) applyAbandonedLog(ctx context.Context, request *recoverypb.ApplyLogRequest) (*rpc.Empty, error) {
+	const applyPollInterval = 10 * time.Millisecond
+	_, host, err := s.findHost(request.Store)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if isDone, err := host.ApplyAbandonedLog(request.GroupId); isDone || err != nil || !timing.Sleep(ctx, applyPollInterval) {
+			return &rpc.Empty{}, cmp.Or(err, ctx.Err())
+		}
+	}
 }
 
 // hasAbandonedReplica reports whether nodeID has one of the keys and the incarnation of newest.

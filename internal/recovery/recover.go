@@ -88,6 +88,11 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 		return report, err
 	}
 	declared.abandonedNodeIDs = nil // The surveys now show which replicas are abandoned.
+	for _, store := range []string{backup.ControlStore, backup.IndexStore} {
+		if err := c.applyAbandonedLogs(ctx, store); err != nil {
+			return report, fmt.Errorf("apply the logs of the abandoned %s replicas: %w", store, err)
+		}
+	}
 	report.Control, err = c.recoverControl(ctx, declared)
 	if err != nil {
 		return report, fmt.Errorf("recover control: %w", err)

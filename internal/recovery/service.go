@@ -45,6 +45,7 @@ var (
 	surveyMethod       = rpc.NewMethod[recoverypb.SurveyRequest, recoverypb.Survey](710, "recovery.Survey", rpc.AdminOnly)
 	admitMethod        = rpc.NewMethod[recoverypb.AdmitRequest, rpc.Empty](711, "recovery.Admit", rpc.AdminOnly)
 	abandonMethod      = rpc.NewMethod[recoverypb.AbandonRequest, rpc.Empty](719, "recovery.Abandon", rpc.AdminOnly)
+	applyLogMethod     = rpc.NewMethod[recoverypb.ApplyLogRequest, rpc.Empty](721, "recovery.ApplyLog", rpc.AdminOnly)
 	reserveMethod      = rpc.NewMethod[recoverypb.Reservation, rpc.Empty](720, "recovery.ReserveIncarnation", rpc.AdminOnly)
 	restoreMethod      = rpc.NewMethod[recoverypb.RestoreRequest, recoverypb.RestoreResponse](712, "recovery.Restore", rpc.AdminOnly)
 	readSurvivorMethod = rpc.NewMethod[recoverypb.SurvivorRequest, recoverypb.SurvivorPage](713, "recovery.ReadSurvivor", rpc.IndexNodes|rpc.ControlNodes)
@@ -109,6 +110,7 @@ func Serve(config Config) {
 	})
 	archiveMethod.Handle(config.Transport, s.archiveSurvivors)
 	abandonMethod.Handle(config.Transport, s.abandonReplicas)
+	applyLogMethod.Handle(config.Transport, s.applyAbandonedLog)
 	reserveMethod.Handle(config.Transport, s.reserveIncarnation)
 	restoreMethod.Handle(config.Transport, s.restoreGroups)
 	readSurvivorMethod.Handle(config.Transport, s.readSurvivor)
@@ -150,7 +152,7 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 	}
 	survey.StoreId = host.StoreID()
 	for _, status := range host.ListReplicas() {
-		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: status.IsAbandoned}
+		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: status.IsAbandoned, LastIndex: status.LastIndex, LastTerm: status.LastTerm}
 		survivor.IsLeader = status.IsLeader
 		survivor.UnarchivedSinceMs = store.Backup.FindUnarchivedSinceMs(status.Descriptor.GroupId)
 		if view, position, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {

@@ -2,8 +2,11 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // abandonmentReason is stored like a contradiction, so an abandoned replica stays stopped after a restart.
@@ -34,6 +37,40 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 		return struct{}{}, nil
 	})
 	return err
+}
+
+// ApplyAbandonedLog starts to apply the rest of an abandoned replica's log, as its election would have, and reports
+// whether that is done. The log must be the most up-to-date one of the group. It omits the host commands, and ends
+// at a split, which no running replica has applied.
+func (h *Host) ApplyAbandonedLog(groupID uint64) (isDone bool, err error) {
+	return callOnLoop(h, func() (bool, error) {
+		r := h.replicaTable.byGroupID[groupID]
+		switch {
+		case r == nil || !r.isAbandoned() || r.retirement != nil || r.isDiverged:
+			return false, fmt.Errorf("the store has no usable abandoned replica of group %d", groupID)
+		case r.isApplying || r.pendingWriteCount > 0 || len(r.committedEntries) > 0:
+			return false, nil
+		case r.applied.index == r.log.lastIndex():
+			return true, nil
+		}
+		entries, err := raftStorage{r}.Entries(r.applied.index+1, r.log.lastIndex()+1, math.MaxUint64)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if !hasApplicationCommands(entry) {
+				command, _, err := decodeHostCommand(entry)
+				failStoreOnError(err)
+				if command.GetSplit() != nil {
+					break
+				}
+				entry = &raftpb.Entry{Index: entry.Index, Term: entry.Term}
+			}
+			r.committedEntries = append(r.committedEntries, entry)
+		}
+		r.markDirty()
+		return len(r.committedEntries) == 0, nil
+	})
 }
 
 // deleteStoppedReplicas deletes the abandoned and the retiring replicas that successor supersedes. A retiring one

@@ -16,6 +16,8 @@ type ReplicaStatus struct {
 	LeaderNodeID uint32
 	Term         uint64
 	AppliedIndex uint64
+	// LastIndex and LastTerm identify the last entry of the log. They are current only if IsAbandoned is set.
+	LastIndex, LastTerm uint64
 	// IsConfirmed is false until the replica has proved that it missed nothing while it was down.
 	IsConfirmed bool
 	// IsContradicted is set once a leader has contradicted an entry that the replica knows to be committed.
@@ -84,7 +86,7 @@ func (r *replica) storeStatus() {
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(), IsAbandoned: r.isAbandoned(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
-		IsVerified: r.isVerified(),
+		IsVerified: r.isVerified(), LastIndex: r.log.lastIndex(), LastTerm: r.log.findTerm(r.log.lastIndex()),
 	})
 }
 

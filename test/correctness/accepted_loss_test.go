@@ -245,3 +245,25 @@ func TestAcceptedLossContinuesFromAContradictedMajority(t *testing.T) {
 		f.requireKeys(1, kept, abandoned)
 	})
 }
+
+// The copies are taken at a power loss, so the last PUT is in their Raft logs, and not among their rows.
+func TestAcceptedLossKeepsTheUnappliedEntriesOfTheCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond})
+		time.Sleep(maxLostWrites)
+		keys := f.putObjects(0, "photo", 3)
+		f.Crash(f.ListNodes()...)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(f.ListNodes()...)
+		f.requireKeys(0, keys, nil)
+	})
+}

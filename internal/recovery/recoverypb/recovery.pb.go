@@ -192,6 +192,8 @@ type Survivor struct {
 	IsLeader          bool                      `protobuf:"varint,10,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	UnarchivedSinceMs int64                     `protobuf:"varint,11,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"` // The cluster time from which the log may lack its changes without showing a gap, or zero.
 	IsAbandoned       bool                      `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                     // An AbandonRequest has stopped it.
+	LastIndex         uint64                    `protobuf:"varint,51,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`                           // With last_term, the end of the log of an abandoned replica.
+	LastTerm          uint64                    `protobuf:"varint,52,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -261,6 +263,20 @@ func (x *Survivor) GetIsAbandoned() bool {
 	return false
 }
 
+func (x *Survivor) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Survivor) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
 // AbandonRequest stops replicas permanently, so that a new incarnation can begin from their rows.
 type AbandonRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -314,6 +330,59 @@ func (x *AbandonRequest) GetSpans() []*backuppb.KeySpan {
 	return nil
 }
 
+// ApplyLogRequest makes an abandoned replica apply the rest of its log.
+type ApplyLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	GroupId       uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyLogRequest) Reset() {
+	*x = ApplyLogRequest{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyLogRequest) ProtoMessage() {}
+
+func (x *ApplyLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyLogRequest.ProtoReflect.Descriptor instead.
+func (*ApplyLogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ApplyLogRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *ApplyLogRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 // Reservation records an incarnation of control on a voter, before any store uses it.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +393,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +405,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +418,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetIncarnation() uint64 {
@@ -370,7 +439,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +451,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +464,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmitRequest) GetClusterId() uint64 {
@@ -431,7 +500,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +512,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +525,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Base) GetSpan() *backuppb.KeySpan {
@@ -539,7 +608,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +620,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +633,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArchiveRequest) GetGroupIds() []uint64 {
@@ -591,7 +660,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +672,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +685,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreRequest) GetStore() string {
@@ -690,7 +759,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +771,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +784,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreResponse) GetGroupCount() uint64 {
@@ -781,7 +850,7 @@ type SurvivorRequest struct {
 
 func (x *SurvivorRequest) Reset() {
 	*x = SurvivorRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +862,7 @@ func (x *SurvivorRequest) String() string {
 func (*SurvivorRequest) ProtoMessage() {}
 
 func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +875,7 @@ func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorRequest.ProtoReflect.Descriptor instead.
 func (*SurvivorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SurvivorRequest) GetStore() string {
@@ -854,7 +923,7 @@ type SurvivorPage struct {
 
 func (x *SurvivorPage) Reset() {
 	*x = SurvivorPage{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +935,7 @@ func (x *SurvivorPage) String() string {
 func (*SurvivorPage) ProtoMessage() {}
 
 func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +948,7 @@ func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorPage.ProtoReflect.Descriptor instead.
 func (*SurvivorPage) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurvivorPage) GetRows() []byte {
@@ -910,7 +979,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +991,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1004,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndeleteRequest) GetBucketId() uint64 {
@@ -992,7 +1061,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1073,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1086,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UndeleteResponse) GetIsSkipped() bool {
@@ -1060,17 +1129,23 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"mapVersion\x120\n" +
 	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\x12'\n" +
 	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\x121\n" +
-	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\"\xfe\x01\n" +
+	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\"\xba\x02\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
 	"\tis_leader\x18\n" +
 	" \x01(\bR\bisLeader\x12.\n" +
 	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\x12!\n" +
-	"\fis_abandoned\x182 \x01(\bR\visAbandoned\"V\n" +
+	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x12\x1d\n" +
+	"\n" +
+	"last_index\x183 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x184 \x01(\x04R\blastTerm\"V\n" +
 	"\x0eAbandonRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12.\n" +
-	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"/\n" +
+	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"B\n" +
+	"\x0fApplyLogRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\"/\n" +
 	"\vReservation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"Y\n" +
 	"\fAdmitRequest\x12\x1d\n" +
@@ -1150,48 +1225,49 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
 	(*Survivor)(nil),                 // 2: tristore.recovery.Survivor
 	(*AbandonRequest)(nil),           // 3: tristore.recovery.AbandonRequest
-	(*Reservation)(nil),              // 4: tristore.recovery.Reservation
-	(*AdmitRequest)(nil),             // 5: tristore.recovery.AdmitRequest
-	(*Base)(nil),                     // 6: tristore.recovery.Base
-	(*ArchiveRequest)(nil),           // 7: tristore.recovery.ArchiveRequest
-	(*RestoreRequest)(nil),           // 8: tristore.recovery.RestoreRequest
-	(*RestoreResponse)(nil),          // 9: tristore.recovery.RestoreResponse
-	(*SurvivorRequest)(nil),          // 10: tristore.recovery.SurvivorRequest
-	(*SurvivorPage)(nil),             // 11: tristore.recovery.SurvivorPage
-	(*UndeleteRequest)(nil),          // 12: tristore.recovery.UndeleteRequest
-	(*UndeleteResponse)(nil),         // 13: tristore.recovery.UndeleteResponse
-	(*replicationpb.Descriptor)(nil), // 14: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 15: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 16: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 17: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 18: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 19: tristore.cluster.Group
-	(*clusterpb.AccessKey)(nil),      // 20: tristore.cluster.AccessKey
-	(*backuppb.Gap)(nil),             // 21: tristore.backup.Gap
+	(*ApplyLogRequest)(nil),          // 4: tristore.recovery.ApplyLogRequest
+	(*Reservation)(nil),              // 5: tristore.recovery.Reservation
+	(*AdmitRequest)(nil),             // 6: tristore.recovery.AdmitRequest
+	(*Base)(nil),                     // 7: tristore.recovery.Base
+	(*ArchiveRequest)(nil),           // 8: tristore.recovery.ArchiveRequest
+	(*RestoreRequest)(nil),           // 9: tristore.recovery.RestoreRequest
+	(*RestoreResponse)(nil),          // 10: tristore.recovery.RestoreResponse
+	(*SurvivorRequest)(nil),          // 11: tristore.recovery.SurvivorRequest
+	(*SurvivorPage)(nil),             // 12: tristore.recovery.SurvivorPage
+	(*UndeleteRequest)(nil),          // 13: tristore.recovery.UndeleteRequest
+	(*UndeleteResponse)(nil),         // 14: tristore.recovery.UndeleteResponse
+	(*replicationpb.Descriptor)(nil), // 15: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 16: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 17: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 18: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 19: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 20: tristore.cluster.Group
+	(*clusterpb.AccessKey)(nil),      // 21: tristore.cluster.AccessKey
+	(*backuppb.Gap)(nil),             // 22: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	14, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	15, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	16, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
-	16, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	15, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	17, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	15, // 7: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
-	14, // 8: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	6,  // 9: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	18, // 10: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	19, // 11: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	20, // 12: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
-	16, // 13: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	21, // 14: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	15, // 15: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	15, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	16, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	17, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	17, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	16, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	18, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	16, // 7: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
+	15, // 8: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	7,  // 9: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	19, // 10: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	20, // 11: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	21, // 12: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	17, // 13: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	22, // 14: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	16, // 15: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1210,7 +1286,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
