@@ -14,7 +14,8 @@ The range ended its result within the key, counting fields that it does not retu
 
 ## Fix
 
-Within a key, only the returned bytes end a result. Those of a page of 1,000 versions are far below the limit.
+From cluster version 5 on, the size of rows ends a client's read only between keys. A first attempt did that for every read.
+`TestLongHistoryIsReadInBoundedPages` showed that it also removed the bound from the much longer pages of maintenance scans.
 
 ## Test
 

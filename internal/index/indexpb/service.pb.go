@@ -1216,6 +1216,7 @@ type Read struct {
 	NeedsHistory       bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
 	IncludesLocators   bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
 	IncludesTags       bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
+	KeepsKeysWhole     bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"` // Only limit ends the result within a key, and not the size of its rows. Needs release.Release040.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1337,6 +1338,13 @@ func (x *Read) GetIncludesLocators() bool {
 func (x *Read) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
+	}
+	return false
+}
+
+func (x *Read) GetKeepsKeysWhole() bool {
+	if x != nil {
+		return x.KeepsKeysWhole
 	}
 	return false
 }
@@ -2699,7 +2707,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
 	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xb5\x05\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xdf\x05\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -2714,7 +2722,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x14below_version_number\x18\x15 \x01(\x04H\x00R\x12belowVersionNumber\x88\x01\x01\x12#\n" +
 	"\rneeds_history\x18\x16 \x01(\bR\fneedsHistory\x12+\n" +
 	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\x12#\n" +
-	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\"\xb3\x01\n" +
+	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\x12(\n" +
+	"\x10keeps_keys_whole\x18\x19 \x01(\bR\x0ekeepsKeysWhole\"\xb3\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +

@@ -319,6 +319,7 @@ func (m *Read) CloneVT() *Read {
 	r.NeedsHistory = m.NeedsHistory
 	r.IncludesLocators = m.IncludesLocators
 	r.IncludesTags = m.IncludesTags
+	r.KeepsKeysWhole = m.KeepsKeysWhole
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1309,6 +1310,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.IncludesTags != that.IncludesTags {
+		return false
+	}
+	if this.KeepsKeysWhole != that.KeepsKeysWhole {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2907,6 +2911,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsKeysWhole {
+		i--
+		if m.KeepsKeysWhole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IncludesTags {
 		i--
@@ -4635,6 +4651,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IncludesTags {
+		n += 3
+	}
+	if m.KeepsKeysWhole {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7336,6 +7355,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesTags = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsKeysWhole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsKeysWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

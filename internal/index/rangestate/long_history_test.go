@@ -28,7 +28,7 @@ func (r *testReplica) setVersioning(versioning clusterpb.Versioning) {
 }
 
 func (r *testReplica) listHistory() []*indexpb.ListedVersion {
-	return r.executeRead(&indexpb.Read{Kind: indexpb.Read_LIST_VERSIONS, Key: historyKey, Prefix: historyKey, Limit: 1000}).Details.Versions
+	return r.executeRead(&indexpb.Read{Kind: indexpb.Read_LIST_VERSIONS, Key: historyKey, Prefix: historyKey, Limit: 1000, KeepsKeysWhole: true}).Details.Versions
 }
 
 func TestOneReadListsAllLargeVersionsOfAKey(t *testing.T) {

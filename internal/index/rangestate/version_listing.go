@@ -114,13 +114,12 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 	if err != nil {
 		return err
 	}
-	scannedBytes, listedBytes := 0, 0
+	byteCount := 0
 	for key, source := v.peekRow(); key != nil; key, source = v.peekRow() {
 		if !bytes.Equal(key, previousKey) {
 			successor = nil
 		}
-		// Rows that are read and not returned end a result only between keys, so that a page shows each key at one instant.
-		if len(details.Versions) == getLimit(read) || listedBytes >= maxScannedBytes || successor == nil && scannedBytes >= maxScannedBytes {
+		if len(details.Versions) == getLimit(read) || byteCount >= maxScannedBytes && (successor == nil || !read.KeepsKeysWhole) {
 			details.NextKey = key
 			if successor != nil {
 				details.NextBelowVersionNumber = new(successor.VersionNumber)
@@ -136,9 +135,8 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 		if err := decodeIteratorRow(source, version); err != nil {
 			return err
 		}
-		scannedBytes += version.SizeVT()
+		byteCount += version.SizeVT()
 		removeUnlistedFields(version, read)
-		listedBytes += version.SizeVT()
 		details.Versions = append(details.Versions, &indexpb.ListedVersion{
 			Key: string(indexkey.Name(key)), Object: version, IsLatest: successor == nil, NoncurrentSinceMs: computeNoncurrentSince(version, successor),
 		})
