@@ -3,6 +3,7 @@ package http1
 import (
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -53,5 +54,12 @@ func TestTransferEncodingMustBeASCII(t *testing.T) {
 	socket := serveScript(echoRequest, putHead+"Transfer-Encoding: chun\u212Aed\r\n\r\n0\r\n\r\n")
 	if actual := summarizeResponses(&socket.output); actual != "501" {
 		t.Errorf("responses = %q, expected 501", actual)
+	}
+}
+
+func TestRepeatedHeadersAreLimited(t *testing.T) {
+	socket := serveScript(echoRequest, putHead+strings.Repeat("a:\r\n", 513)+"\r\n")
+	if actual := summarizeResponses(&socket.output); actual != "431" {
+		t.Errorf("responses = %q, expected 431", actual)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	retainedHeadBytes = 4 << 10
 	// maxHeaderCount bounds the header map, which a connection keeps too.
 	maxHeaderCount = 256
+	// maxHeaderLineCount bounds the values of repeated headers in that map.
+	maxHeaderLineCount = 2 * maxHeaderCount
 )
 
 // readRequest fills c.request and c.body. The error is a *Refusal or that of the socket.
@@ -113,7 +115,10 @@ func (c *connection) parseRequestLine(line string) error {
 func (c *connection) parseHeaders(lines string) error {
 	r := &c.request
 	values := c.headerValues[:0]
-	for lines != "" {
+	for lineCount := 1; lines != ""; lineCount++ {
+		if lineCount > maxHeaderLineCount {
+			return newRefusal(http.StatusRequestHeaderFieldsTooLarge, "The request has more than %d header lines.", maxHeaderLineCount)
+		}
 		lineEnd := strings.IndexByte(lines, '\n')
 		name, value, hasColon := strings.Cut(lines[:lineEnd-1], ":")
 		lines = lines[lineEnd+1:]
