@@ -15,11 +15,12 @@ The recovery finds lost allocations by listing the shard files, and fenced the p
 ## Fix
 
 The command fences every group of the newest map that a running node has cached, before any store lists the drives. A node that has opened no drive yet counts as fenced.
+A drive refuses appends to a group that its map lacks, because no recovery would fence that one.
 A new group starts at the generation of the latest recovery, because a lost group with its ID may have been fenced.
 
 ## Test
 
-`TestPutDuringARecoveryOfControlIsNotLost`.
+`TestPutDuringARecoveryOfControlIsNotLost`, `TestAppendToAGroupThatTheMapLacksIsRefused`.
 
 ## Cost
 

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/rpc"
 )
+
+// mapRefreshTimeout bounds the wait of an append for the map that has its group.
+const mapRefreshTimeout = 2 * time.Second
 
 // handleFenceGroup fences a drive. For one that is not open, the node's map takes the place of the
 // superblock: checkMapGeneration enforces it if the drive returns to this process, and a later process
@@ -42,6 +46,26 @@ func (s *Service) checkMapGeneration(groupID uint32, generation uint64) error {
 		return fmt.Errorf("%w: generation %d of group %d is below the map's %d", ErrFenced, generation, groupID, current)
 	}
 	return nil
+}
+
+// learnGroup calls proceed once the node's map has groupID, or else fail. It does not block. A recovery of control
+// fences only the groups in the maps of the running nodes, so a drive accepts appends to no others.
+func (s *Service) learnGroup(groupID uint32, proceed func(), fail func(error)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed {
+		fail(ErrUnavailable)
+		return
+	}
+	s.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lifetime, mapRefreshTimeout)
+		defer cancel()
+		if _, err := s.config.Source.RefreshMap(ctx); s.config.Source.Map().Groups[groupID] == nil {
+			fail(errors.Join(fmt.Errorf("%w: the map lacks group %d", ErrUnavailable, groupID), err))
+			return
+		}
+		proceed()
+	})
 }
 
 // checkFencesLocked decides whether an append is admitted. A fence is set under the same mutex and

@@ -33,3 +33,12 @@ func TestGroupFencesOfOneRoundShareOneWrite(t *testing.T) {
 		f.requireError(<-f.startAppend(f.selectExtent(2, 2), 2, 0, 1), nil)
 	})
 }
+
+func TestAppendToAGroupThatTheMapLacksIsRefused(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		shard := f.selectExtent(7, 1)
+		f.requireError(<-f.startAppend(shard, 1, 0, 1), drive.ErrUnavailable)
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 7, Generation: 1}}})
+		f.requireError(<-f.startAppend(shard, 1, 0, 1), nil)
+	})
+}

@@ -141,6 +141,10 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		done(err)
 		return
 	}
+	if groupID := call.key.groupID(); s.config.Source.Map().Groups[groupID] == nil {
+		s.learnGroup(groupID, func() { s.handleAppend(request, serverCall) }, done)
+		return
+	}
 	call.drive.submitWrite(call.key, call.Generation, operation{
 		class: call.class, firstBlock: call.FirstBlock, syncedEnd: call.BlockCount, blocks: call.blocks, prefersLatency: call.PrefersLatency, done: done,
 	})

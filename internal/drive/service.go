@@ -50,6 +50,7 @@ type Config struct {
 type Service struct {
 	environment
 	directories []*directory
+	lifetime    context.Context
 	stop        context.CancelFunc
 	// hasCommittedMap is set before the first drive opens.
 	hasCommittedMap atomic.Bool
@@ -69,7 +70,7 @@ func NewService(config Config) *Service {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
 		environment: environment{config: config, metrics: newMetrics(config.Registerer)},
-		stop:        stop, drives: map[uint64]*drive{},
+		lifetime:    ctx, stop: stop, drives: map[uint64]*drive{},
 	}
 	for _, filesystem := range config.Directories {
 		s.directories = append(s.directories, &directory{service: s, filesystem: filesystem})

@@ -32,6 +32,7 @@ type fixture struct {
 func runWithFixture(t *testing.T, seed uint64, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := drivetest.NewCluster(t, seed, 1, 1)
+		c.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 2, Generation: 1}}})
 		test(&fixture{t, c, c.Nodes[0], drive.LocateShard(c.Source.Map(), cluster.ExtentID(1, 1), 0)})
 	})
 }
