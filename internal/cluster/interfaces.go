@@ -47,6 +47,8 @@ type AllocationRequest struct {
 	OutputBytes   uint64
 	// Kind needs release.MetadataRecovery unless it is ObjectExtent.
 	Kind ExtentKind
+	// OldestDataMs, unless zero, bounds the extents' ErasedBeforeMs. It needs release.Release040.
+	OldestDataMs int64
 }
 
 // ExtentFilter selects extent rows.

@@ -355,6 +355,7 @@ type Allocation struct {
 	NeedsHeadroom     bool                   `protobuf:"varint,8,opt,name=needs_headroom,json=needsHeadroom,proto3" json:"needs_headroom,omitempty"`
 	OutputBytes       uint64                 `protobuf:"varint,9,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	Kind              uint32                 `protobuf:"varint,20,opt,name=kind,proto3" json:"kind,omitempty"`
+	OldestDataMs      int64                  `protobuf:"varint,22,opt,name=oldest_data_ms,json=oldestDataMs,proto3" json:"oldest_data_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Allocation) GetOutputBytes() uint64 {
 func (x *Allocation) GetKind() uint32 {
 	if x != nil {
 		return x.Kind
+	}
+	return 0
+}
+
+func (x *Allocation) GetOldestDataMs() int64 {
+	if x != nil {
+		return x.OldestDataMs
 	}
 	return 0
 }
@@ -1614,7 +1622,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x126\n" +
 	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMsB\v\n" +
-	"\toperation\"\xda\x02\n" +
+	"\toperation\"\x80\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -1627,7 +1635,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\frepack_width\x18\a \x01(\rR\vrepackWidth\x12%\n" +
 	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\x12!\n" +
 	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\x12\x12\n" +
-	"\x04kind\x18\x14 \x01(\rR\x04kind\"E\n" +
+	"\x04kind\x18\x14 \x01(\rR\x04kind\x12$\n" +
+	"\x0eoldest_data_ms\x18\x16 \x01(\x03R\foldestDataMs\"E\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +

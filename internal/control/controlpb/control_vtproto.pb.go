@@ -143,6 +143,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.NeedsHeadroom = m.NeedsHeadroom
 	r.OutputBytes = m.OutputBytes
 	r.Kind = m.Kind
+	r.OldestDataMs = m.OldestDataMs
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -868,6 +869,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
+		return false
+	}
+	if this.OldestDataMs != that.OldestDataMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1785,6 +1789,13 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestDataMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDataMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -3202,6 +3213,9 @@ func (m *Allocation) SizeVT() (n int) {
 	if m.Kind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
+	if m.OldestDataMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestDataMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4498,6 +4512,25 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Kind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestDataMs", wireType)
+			}
+			m.OldestDataMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestDataMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

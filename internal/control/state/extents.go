@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,10 +40,16 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 			WriterId:        allocation.WriterId,
 		}
 		if m.workingMap.HasErasurePeriod() {
-			row.ErasedBeforeMs = nowMs
+			row.ErasedBeforeMs = min(nowMs, cmp.Or(allocation.OldestDataMs, nowMs))
 		}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return nil, err
+		}
+		// An earlier sweep may have reported the group as erased. A new version of the group voids that report.
+		if allocation.OldestDataMs != 0 && m.workingMap.IsErasureDue(row, nowMs) {
+			if err := m.storeMapChange(writer, &clusterpb.MapUpdate{Groups: []*clusterpb.Group{group.CloneVT()}}); err != nil {
+				return nil, err
+			}
 		}
 		result.Extents = append(result.Extents, row)
 	}

@@ -43,6 +43,8 @@ type WriterConfig struct {
 	WriterID uint64
 	// IsControlConnected reports whether control is likely to answer.
 	IsControlConnected func() bool
+	// IsErasureDue, if set, selects further extents that SealDueExtents seals.
+	IsErasureDue func(row *clusterpb.Extent) bool
 }
 
 // Location addresses a message.
@@ -61,6 +63,7 @@ type Writer struct {
 	current         *openExtent
 	retired         []*openExtent
 	preferredGroups []uint32
+	oldestDataMs    int64
 }
 
 type openExtent struct {
@@ -78,6 +81,15 @@ type openExtent struct {
 func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
 	config.Dependencies = config.ApplyDefaults()
 	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Dependencies)}
+}
+
+// SetOldestDataTime declares that the following messages can hold objects that were deleted since the cluster time
+// timeMs. They go to an extent that a later erasure covers. It needs release.Release040.
+func (w *Writer) SetOldestDataTime(timeMs int64) {
+	w.oldestDataMs = timeMs
+	if w.current != nil && w.current.row.ErasedBeforeMs > timeMs {
+		w.retireExtent()
+	}
 }
 
 // Append compresses and stores message. After an error it may have been stored, and otherwise more than once.
@@ -138,7 +150,7 @@ func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group)
 }
 
 func (w *Writer) openExtent(ctx context.Context) error {
-	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups}
+	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups, OldestDataMs: w.oldestDataMs}
 	clusterMap := w.config.Source.Map()
 	for _, group := range clusterMap.Groups {
 		if geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds); geometry == 0 || cluster.IsWideGroup(group) {
@@ -192,6 +204,7 @@ func (w *Writer) isSealDue(maxAge time.Duration) bool {
 	geometry, unavailable := w.selectGeometry(clusterMap, group)
 	payloadBytes := uint64(e.blockCount) * uint64(e.geometry.DataShards()) * drive.BlockSize
 	return time.Since(e.openTime) >= maxAge ||
+		w.config.IsErasureDue != nil && w.config.IsErasureDue(e.row) ||
 		payloadBytes >= clusterMap.Settings().ExtentMaxBytes ||
 		group.Generation != e.row.GroupGeneration ||
 		geometry != e.geometry || unavailable != e.unavailable || !e.missing.Subtract(e.unavailable).IsEmpty()

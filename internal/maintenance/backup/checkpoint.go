@@ -107,6 +107,7 @@ func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) 
 		// Another voter may know of a newer checkpoint.
 		s.exchangeCoverage(batch).Wait()
 		dueGroupIDs := s.listDueGroups()
+		s.setOldestDataTime(s.config.Clock.Now().UnixMilli(), s.rowWriter.Writer, s.manifestWriter.Writer)
 		var writes errgroup.Group
 		for _, groupID := range batch {
 			isAttempted[groupID] = true

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
@@ -67,6 +68,9 @@ type Service struct {
 // NewService returns a Service, which works only while a host runs it.
 func NewService(config Config) *Service {
 	config.Dependencies = config.ApplyDefaults()
+	config.IsErasureDue = func(row *clusterpb.Extent) bool {
+		return config.Source.Map().IsErasureDue(row, config.Clock.Now().UnixMilli())
+	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "tristore_backup_" + name, Help: help, ConstLabels: prometheus.Labels{"store": config.Schema.Store},
@@ -206,6 +210,11 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 	if len(write.set.Links) == 0 {
 		return nil
 	}
+	oldestMs := s.config.Clock.Now().UnixMilli()
+	for _, batch := range write.set.Batches {
+		oldestMs = min(oldestMs, batch.TimeMs)
+	}
+	s.setOldestDataTime(oldestMs, s.logWriter)
 	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err
@@ -214,6 +223,16 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 	s.finishLogWrite(write)
 	s.publishCoverage(write.statements...)
 	return nil
+}
+
+// setOldestDataTime makes an erasure that began after timeMs cover the next messages of writers.
+func (s *Service) setOldestDataTime(timeMs int64, writers ...*archive.Writer) {
+	if !s.config.Source.Map().Supports(release.Release040) {
+		return
+	}
+	for _, writer := range writers {
+		writer.SetOldestDataTime(timeMs)
+	}
 }
 
 // publishCoverage records statements, and sends them to the other voters without waiting.

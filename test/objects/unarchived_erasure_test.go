@@ -1,0 +1,36 @@
+package objects
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/node"
+)
+
+// Full drives keep the object's changes in the stores until long after the start of the erasure.
+func TestRequestedErasureCoversUnarchivedChanges(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		setDrivesFull := func(isFull bool) {
+			for nodeIndex, member := range f.Config.Nodes {
+				faults := node.Faults{Drives: map[string]node.DriveFault{}}
+				for _, path := range member.Drives {
+					faults.Drives[path] = node.DriveFault{IsFull: isFull}
+				}
+				requireError(t, f.Node(nodeIndex).SetFaults(faults), nil)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		keptContent := f.putErasedAndKeptObjects()
+		f.Kill(f.ListNodes()...) // The log then needs a new extent.
+		f.Start(f.ListNodes()...)
+		setDrivesFull(true)
+		time.Sleep(10 * time.Second)
+		f.deleteObject(erasedKey)
+		f.startErasure()
+		time.Sleep(20 * time.Second)
+		f.requireRemainingKinds("index_store")
+		setDrivesFull(false)
+		f.waitForErasure()
+		f.requireErased(keptContent)
+	}, "audit_period=720h")
+}
