@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/recovery"
@@ -38,11 +36,10 @@ func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
 	})
 	// The model allows no lost write, so its last one precedes the window.
 	time.Sleep(cluster.MaxRecoveryPointAge + drawDuration(random, 0, 2*time.Second))
-	s.waitUntil("health shows a recent recovery point", s.checkRecoveryPoint)
 	wiped, stopped := s.drawLostIndexDisks(random)
 	currentStores := s.findCurrentStores()
 	if random.IntN(3) == 0 {
-		logEvent(s.t, "crash all nodes, which leaves gaps in the logs")
+		logEvent(s.t, "crash all nodes")
 		s.cluster.Crash(s.cluster.ListNodes()...)
 		s.cluster.Start(s.cluster.ListNodes()...)
 		time.Sleep(drawDuration(random, 0, 5*time.Second))
@@ -99,16 +96,6 @@ func (s *simulation) drawLostIndexDisks(random *rand.Rand) (wiped, stopped []int
 	}
 }
 
-func (s *simulation) checkRecoveryPoint() error {
-	ctx, cancel := newCheckContext()
-	defer cancel()
-	status, err := adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
-	if status.Recovery.PointAgeSeconds > cluster.MaxRecoveryPointAge.Seconds() {
-		return fmt.Errorf("the recovery point is %.1f s old", status.Recovery.PointAgeSeconds)
-	}
-	return err
-}
-
 func (s *simulation) recoverMetadata(timeout time.Duration) error {
 	client := s.cluster.NewRecoveryClient()
 	defer client.Close()
@@ -121,5 +108,19 @@ func (s *simulation) recoverMetadata(timeout time.Duration) error {
 		report, err = client.Recover(ctx)
 	}
 	logEvent(s.t, "recovered control %+v and index %+v", report.Control, report.Index)
+	s.checkRecoveryReport(report)
 	return err
+}
+
+// checkRecoveryReport allows no gap, and shortens the loss window to the recovery point if report has that of both stores.
+func (s *simulation) checkRecoveryReport(report recovery.Report) {
+	for _, result := range []*recovery.Result{report.Control, report.Index} {
+		if result != nil && len(result.Gaps) > 0 {
+			s.t.Errorf("FAILURE: the recovery reports the gaps %q, expected none", result.Gaps)
+		}
+	}
+	if report.Control != nil && report.Index != nil {
+		pointMs := max(0, min(report.Control.Point.UnixMilli(), report.Index.Point.UnixMilli()))
+		s.lossWindow.start = max(s.lossWindow.start, min(s.lossWindow.end, pointMs*int64(time.Millisecond)))
+	}
 }
