@@ -20,6 +20,8 @@ Otherwise both `recover` and `undelete` print the stripe and exit with status 2.
 Two kinds of undecodable stripe are normal. Drives that were offline keep files of deleted extents, so the extent's row decides: it must be open, or sealed after the
 recovery point. A crash leaves an incomplete last stripe, so a refusal would prevent a recovery without one site. `recover` reports such a stripe if absent drives could decode it.
 
+At first an index node without other roles could not read that row, which failed the recovery in simulation seed 206. It may now call `ListExtents`.
+
 ## Test
 
 `TestRecoveryRefusesOrReportsAnUndecodableLog` and `TestUndeleteReportsAnUndecodableLog`.

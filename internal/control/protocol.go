@@ -42,7 +42,7 @@ var (
 	GetMapMethod            = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap", rpc.AnyNode)
 	GetCachedMapMethod      = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap", rpc.AnyNode)
 	ExecuteMethod           = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute", rpc.AnyNode)
-	ListExtentsMethod       = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
+	ListExtentsMethod       = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes|rpc.IndexNodes)
 	GetStatusMethod         = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
 	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -39,7 +40,9 @@ func TestRecoveryRefusesOrReportsAnUndecodableLog(t *testing.T) {
 	for _, isSiteLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSiteLost=", isSiteLost), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+				otherRoles := []config.Role{config.RoleGateway, config.RoleStorage, config.RoleControl}
+				indexRoles := []config.Role{config.RoleIndex}
+				f := newFixtureWithRoles(t, otherRoles, otherRoles, otherRoles, indexRoles, indexRoles, indexRoles)
 				keys, rollBack := f.putAfterCopyOfSite()
 				f.WipeIndexDisks(f.ListNodes()...)
 				rollBack()
