@@ -40,6 +40,8 @@ type ChangeObserver interface {
 	// HandleMarker is called in its own goroutine, with the state of a replica at the entry of CommitMarker.
 	// view is valid during the call only.
 	HandleMarker(ctx context.Context, payload []byte, view *View)
+	// CanArchive reports whether the observer can continue to archive the changes of the groups that the store leads.
+	CanArchive() bool
 	// DrainRecords returns nil once the records that the store now has are deleted.
 	DrainRecords(ctx context.Context, host *Host) error
 	// Run is called once the host is open. It returns when ctx ends.
@@ -65,6 +67,7 @@ func (nullObserver) ObserveDeletion(uint64)                                     
 func (nullObserver) ExportState(uint64) iter.Seq[[]byte]                         { return func(func([]byte) bool) {} }
 func (nullObserver) ImportState(*Host, *Descriptor, uint64, [][]byte) error      { return nil }
 func (nullObserver) HandleMarker(context.Context, []byte, *View)                 {}
+func (nullObserver) CanArchive() bool                                            { return true }
 func (nullObserver) DrainRecords(context.Context, *Host) error                   { return nil }
 func (nullObserver) Run(context.Context, *Host)                                  {}
 

@@ -22,9 +22,7 @@ func TestStatusReportsTheAgeOfUnarchivedChanges(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				controlRoles := []config.Role{config.RoleControl, config.RoleStorage}
-				indexRoles := []config.Role{config.RoleIndex}
-				f := newFixtureWithRoles(t, []config.Role{config.RoleGateway}, controlRoles, controlRoles, controlRoles, indexRoles, indexRoles, indexRoles)
+				f := newFixtureWithSeparateIndex(t)
 				_, deletionTime := f.deleteWithStalledLog()
 				time.Sleep(time.Second)
 				injectFault(f, f.listReplicaHolders(node.IndexStoreDirectory))
@@ -37,4 +35,29 @@ func TestStatusReportsTheAgeOfUnarchivedChanges(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader can allocate no extent for its log, but keeps its quorum and its clients.
+func TestLogContinuesIfTheLeaderDoesNotReachControl(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithSeparateIndex(t)
+		time.Sleep(maxLostWrites)
+		leaderIndex, _ := f.findLeader(node.IndexStoreDirectory)
+		f.Network.Partition(f.ListNodeIDs(leaderIndex), f.ListNodeIDs(f.listReplicaHolders(node.ControlStoreDirectory)...))
+		time.Sleep(time.Minute)
+		keys := f.putObjects(0, "photo", 2)
+		time.Sleep(maxLostWrites)
+		f.Crash(f.ListNodes()...)
+		f.Network.Heal()
+		f.loseAndRecoverMetadata(f.ListNodes()...)
+		f.requireKeys(0, keys, nil)
+	})
+}
+
+// newFixtureWithSeparateIndex returns a cluster whose first nodes are only gateways, and whose index nodes have no other role.
+func newFixtureWithSeparateIndex(t *testing.T) *fixture {
+	controlRoles := []config.Role{config.RoleControl, config.RoleStorage}
+	indexRoles := []config.Role{config.RoleIndex}
+	return newFixtureWithRoles(t, []config.Role{config.RoleGateway}, controlRoles, controlRoles, controlRoles, indexRoles, indexRoles, indexRoles)
 }

@@ -2527,6 +2527,7 @@ type StoreLoad struct {
 	DeclinesLeadership bool               `protobuf:"varint,7,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"` // Set by the receiver.
 	SizeBytes          uint64             `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`                            // Only from GetLoad.
 	SpaceLow           bool               `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
+	CannotArchive      bool               `protobuf:"varint,8,opt,name=cannot_archive,json=cannotArchive,proto3" json:"cannot_archive,omitempty"` // The store does not reach control. It needs cluster version 5.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2592,6 +2593,13 @@ func (x *StoreLoad) GetSizeBytes() uint64 {
 func (x *StoreLoad) GetSpaceLow() bool {
 	if x != nil {
 		return x.SpaceLow
+	}
+	return false
+}
+
+func (x *StoreLoad) GetCannotArchive() bool {
+	if x != nil {
+		return x.CannotArchive
 	}
 	return false
 }
@@ -2848,14 +2856,15 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04SIZE\x10\x02\x12\f\n" +
 	"\bPRESPLIT\x10\x03\"E\n" +
 	"\fSplitHistory\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xae\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xd5\x02\n" +
 	"\tStoreLoad\x12U\n" +
 	"\x10led_load_by_cell\x18\x05 \x03(\v2,.tristore.index.StoreLoad.LedLoadByCellEntryR\rledLoadByCell\x12\x1b\n" +
 	"\tcell_load\x18\x06 \x01(\x01R\bcellLoad\x12/\n" +
 	"\x13declines_leadership\x18\a \x01(\bR\x12declinesLeadership\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1b\n" +
-	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x1a@\n" +
+	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x12%\n" +
+	"\x0ecannot_archive\x18\b \x01(\bR\rcannotArchive\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x83\x03\n" +

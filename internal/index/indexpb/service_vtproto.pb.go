@@ -844,6 +844,7 @@ func (m *StoreLoad) CloneVT() *StoreLoad {
 	r.DeclinesLeadership = m.DeclinesLeadership
 	r.SizeBytes = m.SizeBytes
 	r.SpaceLow = m.SpaceLow
+	r.CannotArchive = m.CannotArchive
 	if rhs := m.LedLoadByCell; rhs != nil {
 		tmpContainer := make(map[uint32]float64, len(rhs))
 		for k, v := range rhs {
@@ -2081,6 +2082,9 @@ func (this *StoreLoad) EqualVT(that *StoreLoad) bool {
 		return false
 	}
 	if this.DeclinesLeadership != that.DeclinesLeadership {
+		return false
+	}
+	if this.CannotArchive != that.CannotArchive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4243,6 +4247,16 @@ func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CannotArchive {
+		i--
+		if m.CannotArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.DeclinesLeadership {
 		i--
 		if m.DeclinesLeadership {
@@ -5153,6 +5167,9 @@ func (m *StoreLoad) SizeVT() (n int) {
 		n += 9
 	}
 	if m.DeclinesLeadership {
+		n += 2
+	}
+	if m.CannotArchive {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10342,6 +10359,26 @@ func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclinesLeadership = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

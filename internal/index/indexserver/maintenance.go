@@ -45,6 +45,7 @@ func (s *Server) runMaintenance() {
 		ranges, loadByCell := s.maintainRanges(tick, elapsed)
 		s.publishLoad(loadByCell)
 		s.checkSpace()
+		s.handOffUnarchivableRanges()
 		s.balanceLeaders(ranges)
 		if tick%balanceTicks != 0 {
 			continue
@@ -132,7 +133,7 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 }
 
 func (s *Server) publishLoad(loadByCell map[uint32]float64) {
-	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SpaceLow: s.host.IsSpaceLow()}
+	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SpaceLow: s.host.IsSpaceLow(), CannotArchive: s.cannotArchive()}
 	s.load.Store(load)
 	if payload, err := load.MarshalVT(); err == nil {
 		s.host.SetLivenessPayload(payload)

@@ -89,8 +89,9 @@ type Server struct {
 	size      sizeMeasurement
 	lastSplit atomic.Pointer[recentSplit]
 
-	imbalancedTickCount int     // Belongs to the maintenance goroutine.
-	cellImbalanceSum    float64 // Belongs to the task that balances cells.
+	imbalancedTickCount   int     // Belongs to the maintenance goroutine.
+	unarchivableTickCount int     // Belongs to the maintenance goroutine.
+	cellImbalanceSum      float64 // Belongs to the task that balances cells.
 
 	mutex        sync.RWMutex // Also orders the start of tasks with Close.
 	activeRanges map[uint64]*activeRange

@@ -83,6 +83,9 @@ func (s *Service) ImportState(host *replication.Host, descriptor *replication.De
 // IsOmitted implements replication.ChangeObserver.
 func (s *Service) IsOmitted(key []byte) bool { return s.config.Schema.isOmitted(key) }
 
+// CanArchive implements replication.ChangeObserver. Control seals the extents of a node that it does not hear.
+func (s *Service) CanArchive() bool { return s.config.IsControlConnected() }
+
 // DrainRecords implements replication.ChangeObserver.
 func (s *Service) DrainRecords(ctx context.Context, host *replication.Host) error {
 	rows, err := host.ReadObserverRows()
