@@ -152,10 +152,10 @@ func (n *Node) start() (err error) {
 		}
 	}
 	n.startAdmin()
+	recoveryService := n.serveRecovery()
 	if n.self.HasRole(config.RoleIndex) {
-		n.startPurges()
+		n.startPurges(recoveryService.RemoveScratchDirectory)
 	}
-	n.serveRecovery()
 	n.Control.SetReporter(n.buildReport)
 	if n.self.AdminAddress == "" {
 		return nil

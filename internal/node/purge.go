@@ -6,7 +6,7 @@ import (
 )
 
 // startPurges requires the index store and the admin service, which surveys the other stores.
-func (n *Node) startPurges() {
+func (n *Node) startPurges(removeScratchDirectory func() error) {
 	findHost := func() *replication.Host {
 		if server := n.IndexServer(); server != nil {
 			return server.Host()
@@ -15,5 +15,6 @@ func (n *Node) startPurges() {
 	}
 	n.addCloser(purge.Start(purge.Config{
 		Source: n.Control, Table: n.Control, Clock: n.Control, FindHost: findHost, Surveyor: n.adminService, Reports: &n.erasureReports, Logger: n.logger,
+		RemoveScratchDirectory: removeScratchDirectory,
 	}).Close)
 }

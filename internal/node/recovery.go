@@ -8,7 +8,7 @@ import (
 )
 
 // serveRecovery registers the methods of `tristore admin recover` and `tristore admin undelete`.
-func (n *Node) serveRecovery() {
+func (n *Node) serveRecovery() *recovery.Service {
 	stores := map[string]recovery.Store{}
 	if n.indexStore != nil {
 		stores[IndexStoreDirectory] = recovery.Store{Backup: n.indexBackup, Callers: rpc.IndexNodes, GetHost: makeHostGetter(n.indexStore)}
@@ -16,7 +16,7 @@ func (n *Node) serveRecovery() {
 	if n.controlStore != nil {
 		stores[ControlStoreDirectory] = recovery.Store{Backup: n.controlBackup, Callers: rpc.ControlNodes, GetHost: makeHostGetter(n.controlStore)}
 	}
-	recovery.Serve(recovery.Config{
+	return recovery.Serve(recovery.Config{
 		Transport: n.Transport, Source: n.Control, Identity: n.identity, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, Stores: stores,
 		Cipher: n.secretCipher, Objects: n.Store, Drives: n.driveService, Logger: n.logger,
 		GetClusterVersion: n.Control.GetClusterVersion,

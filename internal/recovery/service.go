@@ -102,7 +102,7 @@ type Service struct {
 }
 
 // Serve registers the handlers of a node.
-func Serve(config Config) {
+func Serve(config Config) *Service {
 	s := &Service{config: config}
 	surveyMethod.Handle(config.Transport, s.surveyStore)
 	admitMethod.Handle(config.Transport, func(_ context.Context, request *recoverypb.AdmitRequest) (*rpc.Empty, error) {
@@ -117,6 +117,24 @@ func Serve(config Config) {
 	if config.Objects != nil {
 		undeleteMethod.Handle(config.Transport, s.undeleteObject)
 	}
+	return s
+}
+
+// RemoveScratchDirectory removes the rows that a restoration has left because its process ended.
+func (s *Service) RemoveScratchDirectory() error {
+	directory := filepath.Join(s.config.Directory, scratchDirectoryName)
+	if _, err := s.config.FS.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if !s.isRestoring.CompareAndSwap(false, true) {
+		return errConcurrentRecovery
+	}
+	defer s.isRestoring.Store(false)
+	parent, err := s.config.FS.OpenDir(s.config.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.config.FS.RemoveAll(directory), parent.Sync(), parent.Close())
 }
 
 func (s *Service) findHost(name string) (Store, *replication.Host, error) {

@@ -1,8 +1,12 @@
 package objects
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/node"
 )
@@ -32,5 +36,21 @@ func TestRequestedErasureCoversUnarchivedChanges(t *testing.T) {
 		setDrivesFull(false)
 		f.waitForErasure()
 		f.requireErased(keptContent)
+	}, "audit_period=720h")
+}
+
+// The file stands for the scratch database of a node that was killed during a recovery.
+func TestErasureRemovesTheScratchDatabaseOfARecovery(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		filesystem := f.Disks(0).Index
+		directory := filepath.Join(f.Config.Nodes[0].IndexDirectory, "recovery")
+		requireError(t, filesystem.MkdirAll(directory, 0o755), nil)
+		file, err := filesystem.Create(filepath.Join(directory, "000001.sst"), vfs.WriteCategoryUnspecified)
+		requireError(t, err, nil)
+		requireError(t, file.Close(), nil)
+		f.startErasure()
+		f.waitForErasure()
+		_, err = filesystem.Stat(directory)
+		requireError(t, err, os.ErrNotExist)
 	}, "audit_period=720h")
 }

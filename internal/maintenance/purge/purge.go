@@ -44,6 +44,8 @@ type Config struct {
 	Surveyor Surveyor
 	Reports  *maintenance.ErasureReports
 	Logger   *slog.Logger
+	// RemoveScratchDirectory removes that of an interrupted metadata recovery.
+	RemoveScratchDirectory func() error
 }
 
 type purger struct{ Config }
@@ -113,6 +115,9 @@ func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *r
 		return cluster.ErrDeletionsSuspended
 	}
 	start := p.Clock.Now()
+	if err := p.RemoveScratchDirectory(); err != nil {
+		return err
+	}
 	if err := host.Purge(ctx, p.Surveyor.ReadCommitIndexes(ctx)); err != nil {
 		return err
 	}
