@@ -44,9 +44,9 @@ func (d *driveState) computeLoad(reservedBytes, addedBytes float64) float64 {
 	return (d.storedBytes + reservedBytes*d.totalSize + addedBytes) / float64(d.CapacityBytes)
 }
 
-// PlanMoves returns up to limit moves, at most one per group, that bring the load of the eligible
-// drives closer to the mean of their site, and applies them to the model. No move reduces a group's
-// spread over machines and racks. Only groups for which isMovable returns true are considered.
+// PlanMoves returns up to limit moves, at most one per group, that restore the spread of groups over machines
+// and racks or bring the load of the eligible drives closer to the mean of their site, and applies them to
+// the model. No move reduces a group's spread. Only groups for which isMovable returns true are considered.
 func (l *Layout) PlanMoves(limit int, isMovable func(groupID uint32) bool) []Move {
 	plan := &movePlan{layout: l, limit: limit, isMovable: isMovable, movable: map[uint32]bool{}}
 	for index := range l.sites {
@@ -54,6 +54,9 @@ func (l *Layout) PlanMoves(limit int, isMovable func(groupID uint32) bool) []Mov
 			continue
 		}
 		balancer, moveCount := newSiteBalancer(plan, &l.sites[index]), len(plan.moves)
+		if balancer.planSpreadMoves(index); len(plan.moves) > moveCount {
+			continue
+		}
 		if balancer.planSingleMoves(); len(plan.moves) == moveCount {
 			balancer.planExchanges()
 		}

@@ -34,13 +34,17 @@ func (l *Layout) markMembers(group *Group, slot int) (unmark func()) {
 			}
 			drive.inGroup = inGroup
 			if other != slot {
-				drive.machine.slotCount += increment
-				drive.rack.slotCount += increment
+				drive.addDomainSlots(increment)
 			}
 		}
 	}
 	update(true, 1)
 	return func() { update(false, -1) }
+}
+
+func (d *driveState) addDomainSlots(increment int) {
+	d.machine.slotCount += increment
+	d.rack.slotCount += increment
 }
 
 // canReceive requires that markMembers has marked the group.
