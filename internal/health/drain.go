@@ -22,7 +22,13 @@ func (s *Snapshot) CheckDrain(targets Targets) adminapi.DrainResponse {
 func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 	var response adminapi.DrainResponse
 	blockedReasons := map[string]bool{}
-	layout := schedule.BuildLayout(s.Map, s.summaries, func(uint32) bool { return false }, rand.New(rand.NewPCG(0, 0)))
+	observation := &schedule.Observation{Map: s.Map, Summaries: s.summaries, NowMs: s.Now.UnixMilli(), Nodes: map[uint32]schedule.NodeObservation{}}
+	for nodeID, heartbeat := range s.heartbeats {
+		if node := s.Nodes[nodeID]; node != nil && !node.Down {
+			observation.Nodes[nodeID] = schedule.NodeObservation{Heartbeat: heartbeat}
+		}
+	}
+	layout := schedule.BuildLayout(observation, func(uint32) bool { return false }, rand.New(rand.NewPCG(0, 0)))
 	for _, groupID := range s.ListGroupIDs() {
 		group := s.Groups[groupID]
 		for slot := range cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) }).All() {
@@ -33,12 +39,6 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 			if _, err := layout.ReplaceSlot(groupID, slot); err != nil {
 				blockedReasons[fmt.Sprintf("site %s has too few other online drives with free space", GetSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
 			}
-		}
-	}
-	observation := &schedule.Observation{Map: s.Map, NowMs: s.Now.UnixMilli(), Nodes: map[uint32]schedule.NodeObservation{}}
-	for nodeID, heartbeat := range s.heartbeats {
-		if node := s.Nodes[nodeID]; node != nil && !node.Down {
-			observation.Nodes[nodeID] = schedule.NodeObservation{Heartbeat: heartbeat}
 		}
 	}
 	plannedVoters, changedCells := schedule.PlanControlVoters(observation), schedule.PlanCells(observation)

@@ -109,13 +109,14 @@ func (s *exchangeSearch) isChoiceAllowed() bool {
 		if !chosen.isChecked {
 			chosen.isChecked, chosen.keepsSpread = true, s.keepsSpread(chosen.group, chosen.from, chosen.to)
 		}
-		peakBytes := chosen.to.storedBytes
+		var receivedBytes uint64
 		for _, other := range s.chosen {
 			if other.to == chosen.to {
-				peakBytes += float64(other.group.SlotBytes)
+				receivedBytes += other.group.SlotBytes
 			}
 		}
-		if !chosen.keepsSpread || peakBytes > maxExchangeFill*float64(chosen.to.CapacityBytes) {
+		if !chosen.keepsSpread || !s.hasSpaceForMove(chosen.to, receivedBytes) ||
+			chosen.to.storedBytes+float64(receivedBytes) > maxExchangeFill*float64(chosen.to.CapacityBytes) {
 			return false
 		}
 	}

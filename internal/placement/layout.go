@@ -19,6 +19,11 @@ type Drive struct {
 	Eligible bool
 	// Full is true if an eligible drive has no free space at present. It can give up slots, but receives none.
 	Full bool
+	// UsedBytes is the space that is in use once the drive's rebuilds and moves are complete. It includes the
+	// files of former slots, which outlast a move. The model assumes at least the bytes of the drive's slots.
+	UsedBytes uint64
+	// IsUsageUnknown is true if the drive has not reported UsedBytes. It receives no slot from PlanMoves.
+	IsUsageUnknown bool
 }
 
 // Group describes one placement group.
@@ -115,6 +120,10 @@ func NewLayout(drives []Drive, groups []Group, random *rand.Rand) *Layout {
 	for _, group := range groups {
 		layout.addGroup(group)
 	}
+	for _, drive := range drives {
+		state := layout.drives[drive.ID]
+		state.UsedBytes = max(drive.UsedBytes, uint64(state.storedBytes))
+	}
 	return layout
 }
 
@@ -138,12 +147,14 @@ func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
 	if previous := l.drives[group.Drives[slot]]; previous != nil {
 		previous.groups = slices.DeleteFunc(previous.groups, func(other *Group) bool { return other == group })
 		previous.storedBytes -= float64(group.SlotBytes)
+		previous.UsedBytes -= group.SlotBytes
 		previous.totalSize -= group.computeSize()
 	}
 	group.Drives[slot] = driveID
 	if drive := l.drives[driveID]; drive != nil {
 		drive.groups = append(drive.groups, group)
 		drive.storedBytes += float64(group.SlotBytes)
+		drive.UsedBytes += group.SlotBytes
 		drive.totalSize += group.computeSize()
 		drive.jitter = l.random.Float64()
 	}
@@ -189,7 +200,7 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 	for index := range uint32(count) {
 		group := Group{ID: firstID + index, Drives: make([]uint64, width), SizePercent: chooseSizePercent(firstID + index)}
 		for slot := range width {
-			drive, _ := empty.chooseDrive(&group, slot, func(drive *driveState) float64 {
+			drive, _ := empty.chooseDrive(&group, slot, (*driveState).hasSpace, func(drive *driveState) float64 {
 				return (drive.totalSize + drive.jitter) / float64(drive.CapacityBytes)
 			})
 			if drive == nil {
@@ -214,7 +225,9 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 func (l *Layout) copyWithoutData(width int) *Layout {
 	var drives []Drive
 	for _, id := range slices.Sorted(maps.Keys(l.drives)) {
-		drives = append(drives, l.drives[id].Drive)
+		drive := l.drives[id].Drive
+		drive.UsedBytes, drive.IsUsageUnknown = 0, false
+		drives = append(drives, drive)
 	}
 	var groups []Group
 	for _, id := range slices.Sorted(maps.Keys(l.groups)) {
@@ -232,7 +245,7 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 	group := l.groups[groupID]
-	drive, _ := l.chooseDestination(group, slot, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
+	drive, _ := l.chooseDestination(group, slot, (*driveState).hasSpace, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
 	if drive == nil {
 		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
 	}
@@ -241,8 +254,8 @@ func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 }
 
 // chooseDestination returns the drive that has the lowest load after it receives the slot.
-func (l *Layout) chooseDestination(group *Group, slot int, reservedBytes float64) (*driveState, spreadPenalty) {
-	return l.chooseDrive(group, slot, func(drive *driveState) float64 {
+func (l *Layout) chooseDestination(group *Group, slot int, hasSpace spaceCheck, reservedBytes float64) (*driveState, spreadPenalty) {
+	return l.chooseDrive(group, slot, hasSpace, func(drive *driveState) float64 {
 		return drive.computeLoad(reservedBytes, group.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
 	})
 }

@@ -20,6 +20,10 @@ const (
 	minimumMoveGain = 0.25
 	// minimumTransfer is the fraction of the tolerance by which the load of a drive must change.
 	minimumTransfer = 0.5
+	// repairHeadroomSlots is the number of a site's largest slots for which a move leaves space on its destination,
+	// up to the fraction maxRepairHeadroom of the drive.
+	repairHeadroomSlots = 2
+	maxRepairHeadroom   = 0.2
 )
 
 // Move is the reassignment of one slot.
@@ -48,7 +52,7 @@ func (d *driveState) computeLoad(reservedBytes, addedBytes float64) float64 {
 // and racks or bring the load of the eligible drives closer to the mean of their site, and applies them to
 // the model. No move reduces a group's spread. Only groups for which isMovable returns true are considered.
 func (l *Layout) PlanMoves(limit int, isMovable func(groupID uint32) bool) []Move {
-	plan := &movePlan{layout: l, limit: limit, isMovable: isMovable, movable: map[uint32]bool{}}
+	plan := &movePlan{layout: l, limit: limit, isMovable: isMovable, movable: map[uint32]bool{}, retainedBytes: map[uint64]uint64{}}
 	for index := range l.sites {
 		if len(plan.moves) >= limit || len(l.sites[index].eligibleDrives) == 0 {
 			continue
@@ -71,6 +75,8 @@ type movePlan struct {
 	isMovable func(groupID uint32) bool
 	movable   map[uint32]bool // The results of isMovable, and false for the groups of moves.
 	moves     []Move
+	// retainedBytes holds, by drive, the bytes of the slots that moves take from it. Their files outlast the plan.
+	retainedBytes map[uint64]uint64
 }
 
 func (p *movePlan) canMove(group *Group) bool {
@@ -84,7 +90,9 @@ func (p *movePlan) canMove(group *Group) bool {
 
 func (p *movePlan) addMoves(moves []Move) {
 	for _, move := range moves {
-		p.layout.assignSlot(p.layout.groups[move.Group], move.Slot, move.Destination)
+		group := p.layout.groups[move.Group]
+		p.retainedBytes[group.Drives[move.Slot]] += group.SlotBytes
+		p.layout.assignSlot(group, move.Slot, move.Destination)
 		p.movable[move.Group] = false
 		p.moves = append(p.moves, move)
 	}
@@ -97,15 +105,20 @@ type siteBalancer struct {
 	// drives holds the eligible drives in descending order of their load before the plan.
 	drives                  []*driveState
 	reservedBytes, meanLoad float64
+	// fill is the fraction of the eligible capacity that the slots need.
+	fill         float64
+	maxSlotBytes uint64
 }
 
 func newSiteBalancer(plan *movePlan, site *siteState) *siteBalancer {
 	b := &siteBalancer{movePlan: plan, site: site, drives: slices.Clone(site.eligibleDrives)}
-	fill := 0.0
 	for _, drive := range b.drives {
-		fill += drive.storedBytes / site.eligibleBytes
+		b.fill += drive.storedBytes / site.eligibleBytes
+		for _, group := range drive.groups {
+			b.maxSlotBytes = max(b.maxSlotBytes, group.SlotBytes)
+		}
 	}
-	b.reservedBytes = site.computeSlotReservation(max(0, reservedFill-fill))
+	b.reservedBytes = site.computeSlotReservation(max(0, reservedFill-b.fill))
 	slices.SortStableFunc(b.drives, func(first, second *driveState) int {
 		return cmp.Compare(b.computeLoad(second, 0), b.computeLoad(first, 0))
 	})
@@ -113,6 +126,14 @@ func newSiteBalancer(plan *movePlan, site *siteState) *siteBalancer {
 		b.meanLoad += b.computeLoad(drive, 0) * float64(drive.CapacityBytes) / site.eligibleBytes
 	}
 	return b
+}
+
+// hasSpaceForMove reports whether drive keeps space for rebuilds after it receives byteCount bytes. A move frees
+// nothing until its source's files are deleted. The headroom is at most half of the drive's share of the
+// site's free space, so that a nearly full site can still be balanced.
+func (b *siteBalancer) hasSpaceForMove(drive *driveState, byteCount uint64) bool {
+	headroomBytes := min(repairHeadroomSlots*b.maxSlotBytes, uint64(min(maxRepairHeadroom, max(0, 1-b.fill)/2)*float64(drive.CapacityBytes)))
+	return !drive.IsUsageUnknown && drive.hasSpace(byteCount+b.retainedBytes[drive.ID]+headroomBytes)
 }
 
 func (b *siteBalancer) computeLoad(drive *driveState, addedBytes float64) float64 {
@@ -156,7 +177,7 @@ func (b *siteBalancer) findMove(source *driveState) (best []Move) {
 			continue
 		}
 		slot := slices.Index(group.Drives, source.ID)
-		destination, _ := b.layout.chooseDestination(group, slot, b.reservedBytes)
+		destination, _ := b.layout.chooseDestination(group, slot, b.hasSpaceForMove, b.reservedBytes)
 		if destination == nil {
 			continue
 		}
@@ -171,5 +192,5 @@ func (b *siteBalancer) findMove(source *driveState) (best []Move) {
 func (b *siteBalancer) keepsSpread(group *Group, source, destination *driveState) bool {
 	defer b.layout.markMembers(group, slices.Index(group.Drives, source.ID))()
 	slotsPerSite := len(group.Drives) / SiteCount
-	return destination.canReceive(group) && b.site.computePenalty(destination, slotsPerSite) <= b.site.computePenalty(source, slotsPerSite)
+	return !destination.inGroup && b.site.computePenalty(destination, slotsPerSite) <= b.site.computePenalty(source, slotsPerSite)
 }

@@ -47,14 +47,16 @@ func (d *driveState) addDomainSlots(increment int) {
 	d.rack.slotCount += increment
 }
 
-// canReceive requires that markMembers has marked the group.
-func (d *driveState) canReceive(group *Group) bool {
-	return !d.inGroup && !d.Full && d.storedBytes+float64(group.SlotBytes) <= float64(d.CapacityBytes)
+// spaceCheck reports whether drive may receive byteCount more bytes.
+type spaceCheck func(drive *driveState, byteCount uint64) bool
+
+func (d *driveState) hasSpace(byteCount uint64) bool {
+	return !d.Full && d.UsedBytes+byteCount <= d.CapacityBytes
 }
 
 // chooseDrive returns, among the eligible drives outside the group that have space for the slot,
 // the one with the lowest spread penalty and then the lowest cost. It returns nil if there is none.
-func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
+func (l *Layout) chooseDrive(group *Group, slot int, hasSpace spaceCheck, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
 	defer l.markMembers(group, slot)()
 	site := &l.sites[slot%SiteCount]
 	var best *driveState
@@ -64,7 +66,7 @@ func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveStat
 		if bestPenalty == 0 && cost >= bestCost {
 			continue
 		}
-		if !drive.canReceive(group) {
+		if drive.inGroup || !hasSpace(drive, group.SlotBytes) {
 			continue
 		}
 		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)

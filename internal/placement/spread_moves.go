@@ -27,7 +27,7 @@ func (b *siteBalancer) planSpreadMoves(siteIndex int) {
 		if !b.canMove(excess.group) {
 			continue
 		}
-		destination, penalty := b.layout.chooseDrive(excess.group, excess.slot, b.computeDeviation)
+		destination, penalty := b.layout.chooseDrive(excess.group, excess.slot, b.hasSpaceForMove, b.computeDeviation)
 		// A machine that is too small for a slot of every group receives only its share of the load.
 		if penalty >= excess.penalty || b.computeDeviation(destination) > b.layout.moveTolerance {
 			probeCount += len(b.drives)

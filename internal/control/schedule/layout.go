@@ -28,13 +28,17 @@ func getSizePercent(group *clusterpb.Group) uint32 { return cmp.Or(group.SizePer
 
 // BuildLayout returns the placement model of the map. The moves of the groups for which
 // includesMove returns true count as complete.
-func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, includesMove func(groupID uint32) bool, random *rand.Rand) *placement.Layout {
+func BuildLayout(o *Observation, includesMove func(groupID uint32) bool, random *rand.Rand) *placement.Layout {
+	m, summaries, pendingBytes := o.Map, o.Summaries, o.countPendingBytes(includesMove)
 	drives := make([]placement.Drive, 0, len(m.Drives))
 	for _, entity := range listByID(m.Drives) {
 		node := m.Nodes[entity.NodeId]
+		report := o.findDriveReport(entity)
 		drives = append(drives, placement.Drive{
 			ID: entity.Id, Machine: DescribeNode(node).IdentifyMachine(), Site: int(node.Site), Rack: node.Rack,
 			CapacityBytes: entity.CapacityBytes, Eligible: isDriveEligible(m, entity), Full: entity.Full,
+			UsedBytes:      report.GetCapacityBytes() - min(report.GetAvailableBytes(), report.GetCapacityBytes()) + pendingBytes[entity.Id],
+			IsUsageUnknown: report == nil,
 		})
 	}
 	groups := make([]placement.Group, 0, len(m.Groups))
@@ -49,4 +53,33 @@ func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, i
 		})
 	}
 	return placement.NewLayout(drives, groups, random)
+}
+
+// findDriveReport returns the current report of a working drive, or nil.
+func (o *Observation) findDriveReport(entity *clusterpb.Drive) *clusterpb.DriveReport {
+	for _, report := range o.getCurrentHeartbeat(entity.NodeId).GetDrives() {
+		if report.Id == entity.Id && isWorking(report) {
+			return report
+		}
+	}
+	return nil
+}
+
+// countPendingBytes returns, by drive, the bytes that rebuilds and the included moves have yet to write.
+func (o *Observation) countPendingBytes(includesMove func(groupID uint32) bool) map[uint64]uint64 {
+	pendingBytes := map[uint64]uint64{}
+	for _, group := range o.Map.Groups {
+		for _, class := range o.Summaries[group.Id].GetClasses() {
+			if !cluster.IsCopiedByMoves(class) {
+				continue
+			}
+			for slot := range class.MissingSlots().Intersect(group.RebuildingSlots()).All() {
+				pendingBytes[group.DriveIds[slot]] += class.BlockCount * drive.BlockSize
+			}
+			if move := group.Move; move != nil && includesMove(group.Id) && class.CopiedMoveId != move.Id {
+				pendingBytes[move.DestinationDriveId] += class.BlockCount * drive.BlockSize
+			}
+		}
+	}
+	return pendingBytes
 }

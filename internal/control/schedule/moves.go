@@ -52,7 +52,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	if len(changed) > 0 || slices.Contains(unavailableSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
-	layout := BuildLayout(o.Map, o.Summaries, func(uint32) bool { return true }, random)
+	layout := BuildLayout(o, func(uint32) bool { return true }, random)
 	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
 	for _, move := range o.planMoves(layout, limit) {
 		next := o.Map.Groups[move.Group].CloneVT()

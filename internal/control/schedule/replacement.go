@@ -45,7 +45,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 	})
 	var replaceSlot func(groupID uint32, slot int) (uint64, error)
 	if len(hasLostSlots) > 0 {
-		replaceSlot = BuildLayout(o.Map, o.Summaries, func(groupID uint32) bool { return !hasLostSlots[groupID] }, random).ReplaceSlot
+		replaceSlot = BuildLayout(o, func(groupID uint32) bool { return !hasLostSlots[groupID] }, random).ReplaceSlot
 	}
 	var changed []*clusterpb.Group
 	for _, candidate := range candidates {

@@ -1,0 +1,76 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+)
+
+// writeSlot charges a slot of the group to the drive, and releases nothing on its former drive.
+func (m *model) writeSlot(groupID uint32, driveID uint64) {
+	m.t.Helper()
+	slotBytes, report := cluster.CountSlotBlocks(m.Summaries[groupID])*drive.BlockSize, m.findReport(driveID)
+	if slotBytes > report.AvailableBytes {
+		m.t.Fatalf("drive %x has %d bytes available, and received a slot of %d bytes", driveID, report.AvailableBytes, slotBytes)
+	}
+	report.AvailableBytes -= slotBytes
+}
+
+// replaceLostSlots rebuilds the slots of lost drives, and requires that none remains.
+func (m *model) replaceLostSlots() {
+	m.t.Helper()
+	changed := m.planSlotChanges()
+	for _, group := range changed {
+		for slot := range group.RebuildingSlots().All() {
+			m.writeSlot(group.Id, group.DriveIds[slot])
+		}
+	}
+	m.apply(&clusterpb.MapUpdate{Groups: changed})
+	for driveID, slotCount := range CountSlots(m.Map) {
+		if !m.Map.IsDriveOnline(driveID) {
+			m.t.Fatalf("%d slots of the lost drive %x were not replaced", slotCount, driveID)
+		}
+	}
+}
+
+func TestRebalancingLeavesSpaceForARebuild(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.writeUntilFill(0.6)
+	m.setSilence(time.Hour, 1)
+	m.replaceLostSlots()
+	m.setSilence(0, 1)
+	moveCount := 0
+	for changed := PlanGrowth(m.Observation, m.random); len(changed) > 0; changed = PlanGrowth(m.Observation, m.random) {
+		m.apply(&clusterpb.MapUpdate{Groups: changed})
+		for _, group := range changed {
+			if group.Move != nil {
+				moveCount++
+				m.writeSlot(group.Id, group.Move.DestinationDriveId)
+				m.Summaries[group.Id].Classes[0].CopiedMoveId = group.Move.Id
+			}
+		}
+		m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
+	}
+	if moveCount == 0 {
+		t.Fatal("no slot moved to the node that returned")
+	}
+	m.failDrives(4 << 8)
+	m.replaceLostSlots()
+}
+
+func TestRebuildAvoidsADriveThatIsFilledByFormerSlots(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.writeUntilFill(0.6)
+	m.setSilence(time.Hour, 1)
+	m.replaceLostSlots()
+	m.completeGrowth()
+	m.setSilence(0, 1)
+	for _, report := range m.Nodes[1].Heartbeat.Drives {
+		report.AvailableBytes = testDriveBytes / 100
+	}
+	m.failDrives(4 << 8)
+	m.replaceLostSlots()
+}
