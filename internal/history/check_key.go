@@ -21,17 +21,37 @@ type keyChecker struct {
 	report  *Report
 
 	history *keyHistory
-	// referenceClock is the clock of the first request. Intervals from other clocks are widened.
+	// referenceClock is the clock of a writer of the key. Intervals from other clocks are widened.
 	referenceClock int
 	register       register
 	// bySeed and byETag hold the indexes of register.puts, sorted by that field of the version.
 	bySeed, byETag []int
 }
 
-// check tests the requests of a key for P1 and P2 and then, if they pass, adds the LIST observations for P3.
+// check tests a key on the clock of each machine that wrote it, and reports the result of one that shows a violation.
 func (c *keyChecker) check(history *keyHistory) {
-	c.history = history
-	c.referenceClock = history.requests[0].clock
+	clocks := make([]int, 0, 1)
+	for _, request := range history.requests {
+		if request.Kind.IsMutation() && !slices.Contains(clocks, request.clock) {
+			clocks = append(clocks, request.clock)
+		}
+	}
+	if len(clocks) == 0 {
+		clocks = append(clocks, history.requests[0].clock)
+	}
+	for ; len(clocks) > 1; clocks = clocks[1:] {
+		trial := keyChecker{options: c.options, report: newReport()}
+		trial.checkOnClock(history, clocks[0])
+		if len(trial.report.ViolationCounts) > 0 {
+			break
+		}
+	}
+	c.checkOnClock(history, clocks[0])
+}
+
+// checkOnClock tests the requests of a key for P1 and P2 and then, if they pass, adds the LIST observations for P3.
+func (c *keyChecker) checkOnClock(history *keyHistory, referenceClock int) {
+	c.history, c.referenceClock = history, referenceClock
 	c.register.reset()
 	c.addMutations()
 	c.checkReadBack()

@@ -228,3 +228,12 @@ func BenchmarkCheckTenMillionOperations(b *testing.B) {
 		_, _ = encoded.Seek(0, 0)
 	}
 }
+
+func TestOtherClocksDoNotHideAViolationOnAWritersClock(t *testing.T) {
+	writer := History{Header: Header{Clock: "a"}, Operations: []Operation{newPut("k", 1, 0, 100), newGet("k", 0, 101, 102), newGet("k", 1, 500, 501)}}
+	for _, operation := range []Operation{newGet("k", 1, 900, 901).asReadBack(), newPut("k", 2, 900, 901)} {
+		other := History{Header: Header{Clock: "b"}, Operations: []Operation{operation}}
+		expectViolations(t, Check(Options{ClockUncertainty: 50}, writer, other), NotLinearizable)
+		expectViolations(t, Check(Options{ClockUncertainty: 50}, other, writer), NotLinearizable)
+	}
+}
