@@ -185,10 +185,16 @@ func (c *Client) requestPeerMap(nodeID uint32) {
 	}
 }
 
-// runPeerMapFetches reads large updates from the nodes that the leader names.
+// runPeerMapFetches reads large updates from the nodes that the leader names and, without control, key changes from any node.
 func (c *Client) runPeerMapFetches() {
+	var poller keyPoller
+	pollTicks := time.Tick(keyPollInterval)
 	for {
 		select {
+		case <-pollTicks:
+			if nodeID := poller.choosePeer(c); nodeID != 0 {
+				c.goroutines.Go(func() { c.pollKeyChanges(nodeID) })
+			}
 		case nodeID := <-c.mapSources:
 			ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
 			response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
@@ -243,8 +249,12 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	if err != nil || next == current {
 		return err
 	}
+	c.publishMapLocked(next)
+	return nil
+}
+
+func (c *Client) publishMapLocked(next *cluster.Map) {
 	c.currentMap.Store(next)
 	close(c.mapChanged)
 	c.mapChanged = make(chan struct{})
-	return nil
 }

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	keyPollInterval = time.Second
+	// keyPollDelay is the time without a heartbeat before the first poll, so that an election causes none.
+	keyPollDelay = 5 * time.Second
+)
+
+// keyPoller selects the peers from which a node without control learns of revocations and changed scopes.
+// If control itself is down, no peer has such a change, and the node keeps serving with its keys.
+type keyPoller struct {
+	disconnectedDuration time.Duration
+	// queue holds the nodes that the current round has not polled, in random order.
+	queue []uint32
+}
+
+// choosePeer returns the node to poll in this keyPollInterval, or zero.
+func (p *keyPoller) choosePeer(c *Client) uint32 {
+	if c.HeartbeatError() == nil || c.Refusal() != nil {
+		*p = keyPoller{}
+		return 0
+	}
+	if p.disconnectedDuration += keyPollInterval; p.disconnectedDuration < keyPollDelay {
+		return 0
+	}
+	if len(p.queue) == 0 {
+		p.queue = slices.Collect(maps.Keys(c.Map().Nodes))
+		rand.Shuffle(len(p.queue), func(i, j int) { p.queue[i], p.queue[j] = p.queue[j], p.queue[i] })
+	}
+	for len(p.queue) > 0 {
+		nodeID := p.queue[0]
+		if p.queue = p.queue[1:]; nodeID != c.config.Node.Id && c.transport.IsReachable(nodeID) {
+			return nodeID
+		}
+	}
+	return 0
+}
+
+// pollKeyChanges applies the key changes in the map of nodeID to the cached map. That keeps its version, so
+// the next update from control repeats them. The peer's whole map is of no use, because it may lack the secrets.
+func (c *Client) pollKeyChanges(nodeID uint32) {
+	ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
+	defer cancel()
+	update := &clusterpb.MapUpdate{}
+	response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
+	if err == nil {
+		err = update.UnmarshalVT(response.MapUpdate)
+	}
+	if err != nil {
+		c.logger.Debug("fetch the access keys from a peer", "peer", nodeID, "error", err)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if changed := findKeyChanges(c.Map(), update); len(changed) > 0 {
+		next := *c.Map()
+		next.AccessKeys = maps.Clone(next.AccessKeys)
+		maps.Copy(next.AccessKeys, changed)
+		c.publishMapLocked(&next)
+	}
+}
+
+// findKeyChanges returns the valid keys of m that update has revoked or modified. It takes only the revocation
+// and the scopes from update, so that a peer can neither add a key nor restore one.
+func findKeyChanges(m *cluster.Map, update *clusterpb.MapUpdate) map[string]*clusterpb.AccessKey {
+	peerMap, err := m.Apply(update)
+	if err != nil || peerMap == m {
+		return nil
+	}
+	changed := map[string]*clusterpb.AccessKey{}
+	for id, key := range m.AccessKeys {
+		peerKey := peerMap.AccessKeys[id]
+		if peerKey == nil { // Its tombstone was dropped.
+			peerKey = &clusterpb.AccessKey{ModifiedVersion: peerMap.Version, Revoked: true}
+		}
+		if !key.Revoked && peerKey.ModifiedVersion > key.ModifiedVersion {
+			next := key.CloneVT()
+			next.ModifiedVersion, next.Revoked, next.Scopes = peerKey.ModifiedVersion, peerKey.Revoked, peerKey.Scopes
+			changed[id] = next
+		}
+	}
+	return changed
+}

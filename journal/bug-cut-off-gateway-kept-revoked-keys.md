@@ -1,0 +1,37 @@
+# A gateway that was cut off from control accepted revoked keys
+
+## Found
+
+A model that reviewed the documented limits.
+
+## Symptom
+
+A gateway that reached the index and the drives, but not the control leader, served objects to a revoked key for as long
+as the partition lasted. It also kept the former scopes of a key.
+
+## Cause
+
+Key changes arrived only in the responses to heartbeats.
+
+## Fix
+
+After 5 s without a heartbeat, a node reads the map of one reachable peer per second, each in turn, and adopts its
+revocations and scopes. The RPC method exists in 0.3.0. A peer without secrets serves as well as any, and no peer can
+add or restore a key.
+
+A lease on the keys was rejected: it would stop all requests in an outage of control. For the same reason, a gateway
+keeps its keys if every node that it reaches is cut off too, because it observes the same in both cases.
+
+A node without a control replica still accepts withdrawn certificates until its first map. It cannot refuse all peers
+meanwhile, because a recovery of control needs its drives. It would have to store the withdrawals.
+
+## Test
+
+`TestKeyChangesReachAGatewayThatIsCutOffFromControl` fails without the fix.
+`TestPeerCanRevokeKeysButNotAddOrRestoreThem` covers the merge. `TestStartingNodeRefusesAWithdrawnCertificate` is
+expected to fail.
+
+## Cost
+
+One call per node and second while control is unreachable. During that time, a compromised node of any role can change
+the scopes that a cut-off gateway applies.
