@@ -258,7 +258,10 @@ func (r *runner) preload(ctx context.Context) error {
 		group.Go(func() error {
 			for ctx.Err() == nil && claimedCount.Add(1) <= total {
 				for attempt := 1; ctx.Err() == nil; attempt++ {
-					_, err := r.execute(r.generator.NextPut())
+					operation, err := r.execute(r.generator.NextPut())
+					if isWrongAnswer(operation.Outcome, err) {
+						return fmt.Errorf("preload: wrong answer to the PUT of %q: %w", operation.Key, err)
+					}
 					if err == nil {
 						r.preloadedCount.Add(1)
 						break

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/bench/workload"
 	"github.com/tristore/tristore/internal/history"
 )
@@ -237,5 +239,34 @@ func TestReadTargetAcceptsAnEditedFile(t *testing.T) {
 	target, err := ReadTarget(strings.NewReader("\ufeff\r\n{\"Endpoints\": [\"http://a\"],\r\n\"pids\": [7], \"nodes\": []}\r\nlog line"))
 	if target = target.WithDefaults(Target{Endpoints: []string{"http://b"}, Bucket: "photos"}); err != nil || target.Endpoints[0] != "http://a" || target.Bucket != "photos" || target.PIDs[0] != 7 {
 		t.Errorf("target %+v, error %v", target, err)
+	}
+}
+
+func TestWrongAnswerInThePreloadFailsTheRun(t *testing.T) {
+	config := newTestConfig(serve(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"wrong"`)
+	})))
+	config.Workload.Mix, config.Workload.PreloadCount = workload.Mix{history.Put: 1}, 32*etagSampleInterval
+	if _, err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "the ETag is not the MD5") {
+		t.Fatalf("Run returned error %v, expected it to name the wrong ETag", err)
+	}
+}
+
+func TestPhoneDisconnectionsAreNoOutageViolations(t *testing.T) {
+	var file bytes.Buffer
+	config := newTestConfig(serve(t, newFakeStore(noDefect)))
+	config.History, config.MaximumBytes = &file, 3e6
+	config.Workload.Sizes, _ = workload.ParseSizes("300KB")
+	config.Phone = &s3client.PhoneConfig{MinBytesPerSecond: 2e6, MaxBytesPerSecond: 2e6, DisconnectShare: 1}
+	if _, err := Run(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	histories, err := history.Read(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := history.Check(history.Options{Outages: []history.Outage{{End: math.MaxInt64}}}, histories...)
+	if report.OutcomeCounts["PUT"]["unknown"] == 0 || report.ViolationCounts[history.OutageWrite]+report.ViolationCounts[history.OutageRead] > 0 {
+		t.Fatalf("outcomes %v and violations %v, expected abandoned PUTs and no failure in the outage", report.OutcomeCounts, report.ViolationCounts)
 	}
 }

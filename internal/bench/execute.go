@@ -35,13 +35,18 @@ func (r *runner) measure(request workload.Request, start, scheduled time.Time) {
 	}
 	sample := result.Sample{Class: result.Classify(request.Kind, max(request.Size, operation.Version.Size)), Outcome: operation.Outcome,
 		SendDelay: sendDelay, Latency: sendDelay + time.Duration(operation.End-operation.Start)}
-	if err != nil && operation.Outcome.IsSuccess() {
+	if isWrongAnswer(operation.Outcome, err) {
 		sample.Outcome = history.Corrupt
 	}
 	if request.Kind == history.Put || request.Kind == history.Get {
 		sample.ByteCount = operation.Version.Size
 	}
 	r.collector.add(scheduled.Sub(start), sample, err)
+}
+
+// isWrongAnswer classifies the results of execute.
+func isWrongAnswer(outcome history.Outcome, err error) bool {
+	return outcome == history.Corrupt || err != nil && outcome.IsSuccess()
 }
 
 func (r *runner) countUnsent(request workload.Request, start, scheduled time.Time) {
@@ -81,6 +86,7 @@ func (r *runner) execute(request workload.Request) (history.Operation, error) {
 
 func setResponse(operation *history.Operation, response s3client.Response) {
 	operation.Outcome, operation.Status, operation.Endpoint, operation.Version = response.Outcome, response.Status, response.Endpoint, response.Version
+	operation.Abandoned = errors.Is(response.Err, s3client.ErrDisconnected)
 }
 
 // checkETag verifies a sample of the ETags. It also computes the ETag of an unacknowledged overwrite, by

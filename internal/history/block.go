@@ -11,6 +11,7 @@ const (
 	flagVersion
 	flagPage
 	flagTruncated
+	flagAbandoned
 )
 
 // blockEncoder serializes operations. Start times are deltas within the block.
@@ -21,6 +22,9 @@ type blockEncoder struct {
 
 func (e *blockEncoder) appendOperation(operation *Operation) {
 	var flags byte
+	if operation.Abandoned {
+		flags |= flagAbandoned
+	}
 	if operation.ReadBack {
 		flags |= flagReadBack
 	}
@@ -99,6 +103,7 @@ func decodeBlock(data []byte) ([]Operation, error) {
 func (d *blockDecoder) readOperation(previousStart int64) Operation {
 	operation := Operation{Kind: Kind(d.readUnsigned(1)), Outcome: Outcome(d.readUnsigned(1))}
 	flags := d.readUnsigned(1)
+	operation.Abandoned = flags&flagAbandoned != 0
 	operation.ReadBack = flags&flagReadBack != 0
 	operation.Status = uint16(d.readInteger())
 	operation.Endpoint = uint16(d.readInteger())

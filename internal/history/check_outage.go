@@ -23,7 +23,7 @@ func checkOutage(report *Report, outage Outage, histories []History) {
 		}
 		for index := range history.Operations {
 			operation := &history.Operations[index]
-			if operation.Start < outage.Start || operation.Start >= outage.End || exempt[operation.Endpoint] {
+			if operation.Start < outage.Start || operation.Start >= outage.End || exempt[operation.Endpoint] || operation.Abandoned {
 				continue
 			}
 			report.OutageOperationCount++

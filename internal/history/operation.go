@@ -87,6 +87,8 @@ type Operation struct {
 	Outcome Outcome
 	// ReadBack marks a Get made after all faults ended. If it fails, the object is unreadable (P1).
 	ReadBack bool
+	// Abandoned marks a request whose connection the client closed on purpose. P4 does not apply to it.
+	Abandoned bool
 	// Status is the HTTP status, or 0. It appears in messages only.
 	Status uint16
 	// Endpoint is an index into Header.Endpoints.
