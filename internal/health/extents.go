@@ -48,9 +48,10 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 	for _, group := range s.Groups {
 		summary := s.summaries[group.Id]
 		layout := NewGroupLayout(s.Map, group)
-		if geometry := erasure.DefaultGeometry(len(group.DriveIds)); !slices.Contains(redundancy.Codes, geometry.String()) {
-			redundancy.Codes = append(redundancy.Codes, geometry.String())
-			redundancy.FullMargins = append(redundancy.FullMargins, geometry.Margin(geometry.Slots()))
+		geometry := erasure.DefaultGeometry(len(group.DriveIds))
+		if index, found := slices.BinarySearch(redundancy.Codes, geometry.String()); !found {
+			redundancy.Codes = slices.Insert(redundancy.Codes, index, geometry.String())
+			redundancy.FullMargins = slices.Insert(redundancy.FullMargins, index, geometry.Margin(geometry.Slots()))
 		}
 		if schedule.IsGroupWritable(s.Map, group) {
 			redundancy.WritableGroups++
@@ -74,7 +75,6 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 			}
 		}
 	}
-	slices.Sort(redundancy.Codes)
 	redundancy.Histogram = slices.AppendSeq([]adminapi.MarginCount{}, maps.Values(histogram))
 	slices.SortFunc(redundancy.Histogram, func(a, b adminapi.MarginCount) int { return a.Margin - b.Margin })
 	return redundancy
