@@ -55,6 +55,9 @@ func (a *auditor) auditOwnShares(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list ranges: %w", err)
 	}
+	if err := checkCoverage(routes); err != nil {
+		return err
+	}
 	var failures []error
 	for share, fromMs := range a.Source.Map().Header.AuditedUntilMs {
 		if slices.Contains(shares, share) {
@@ -62,6 +65,24 @@ func (a *auditor) auditOwnShares(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// checkCoverage returns an error unless routes, which are sorted by their start keys, contain every key.
+// A range that is missing from them may be due in any share.
+func checkCoverage(routes []*indexpb.Route) error {
+	var coveredEnd []byte
+	for _, route := range routes {
+		if bytes.Compare(route.StartKey, coveredEnd) > 0 {
+			break
+		}
+		if len(route.EndKey) == 0 {
+			return nil
+		}
+		if bytes.Compare(route.EndKey, coveredEnd) > 0 {
+			coveredEnd = route.EndKey
+		}
+	}
+	return errors.New("list ranges: no reachable store has the range of some keys")
 }
 
 // auditShare audits the ranges of routes that are in share and became due after fromMs.
