@@ -42,8 +42,10 @@ var (
 		"Restore the nodes that are down, or add nodes with the index and control roles to their sites.")
 	dataUnreadable = defineKind("DATA_UNREADABLE", critical, "placement groups have too few shards online",
 		"Bring the offline nodes and drives back; do not remove them. 'tristore admin damaged' lists the objects.")
-	dataUnrecoverable = defineKind("DATA_UNRECOVERABLE", critical, "placement groups have stripes that repair cannot decode",
+	dataUnrecoverable = defineKind("DATA_UNRECOVERABLE", critical, "placement groups have objects in stripes that repair cannot decode",
 		"'tristore admin damaged' lists the objects. Upload them again or delete them.")
+	stripesUndecodable = defineKind("STRIPES_UNDECODABLE", critical, "placement groups have undecodable stripes, whose references are not yet known",
+		"The collector searches the index, and then clears this or reports DATA_UNRECOVERABLE. 'tristore admin damaged' lists any affected objects now.")
 	danglingEntries = defineKind("DANGLING_ENTRIES", critical, "index entries address no stored record",
 		"'tristore admin audit' lists the keys. Upload them again or delete them, and repeat the audit.")
 	marginExhausted = defineKind("MARGIN_EXHAUSTED", critical, "placement groups become unreadable with one more drive loss",

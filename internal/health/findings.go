@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -184,16 +185,20 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		group := s.Groups[groupID]
 		margin := NewGroupLayout(s.Map, group).computeGroupMargin(s.summaries[groupID])
 		var missing erasure.SlotSet
-		hasUnrecoverable := false
+		hasUnrecoverable, hasUnsearched := false, false
 		for _, class := range s.summaries[groupID].GetClasses() {
 			if cluster.IsCopiedByMoves(class) {
 				missing = missing.Union(s.selectReportedSlots(group, class))
-				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable
+				// The collector assesses an undecodable extent if the index refers to a record that it cannot move out.
+				awaitsSearch := class.RepackReason == clusterpb.RepackReason_UNASSESSED && s.Supports(release.Release040)
+				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable && !awaitsSearch
+				hasUnsearched = hasUnsearched || class.Unrecoverable && awaitsSearch
 			}
 		}
 		findings.addIf(margin < 0, dataUnreadable, "group %d", groupID)
 		findings.addIf(margin == 0, marginExhausted, "group %d", groupID)
 		findings.addIf(hasUnrecoverable, dataUnrecoverable, "group %d", groupID)
+		findings.addIf(hasUnsearched, stripesUndecodable, "group %d", groupID)
 		findings.addIf(cluster.SelectSlots(group, s.IsDriveUsable).Count() < len(group.DriveIds), slotsUnassigned, "group %d", groupID)
 		findings.addIf(!missing.Intersect(repairable).IsEmpty(), repairPending, "group %d", groupID)
 	}

@@ -52,8 +52,13 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 		if current.GarbageBytes == 0 && measured.referencedBytes > 0 && measured.startedMs != 0 && c.Source.Map().HasErasurePeriod() {
 			current.ErasedBeforeMs = measured.startedMs
 		}
-		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable && clusterMap.Supports(release.Repacking) {
-			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents, c.config.Rewriter.Limits)
+		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && clusterMap.Supports(release.Repacking) {
+			switch {
+			case row.Unrecoverable && current.Unrecoverable: // Health reports an assessed extent as lost data.
+				current.RepackReason = clusterpb.RepackReason_NONE
+			case !row.Unrecoverable && !current.Unrecoverable:
+				current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents, c.config.Rewriter.Limits)
+			}
 		}
 		current.GarbageBytes = min(current.GarbageBytes+newHintBytes, measured.RecordBytes)
 		if measured.referencedBytes == 0 {

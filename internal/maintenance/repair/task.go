@@ -144,7 +144,8 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
 			isNew := !row.Unrecoverable && response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN
-			row.Unrecoverable, row.MeasuredMs = true, 0 // The collector moves the other records out.
+			row.Unrecoverable, row.MeasuredMs = true, 0          // The collector moves the other records out.
+			row.RepackReason = clusterpb.RepackReason_UNASSESSED // Until then, no object is known to be lost.
 			return isNew
 		}
 	}
