@@ -5,14 +5,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/net/netutil"
 
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/admin/adminapi"
@@ -32,7 +35,12 @@ const (
 	FaultsPath = "/faults"
 )
 
-const maxFaultsBytes = 1 << 20
+const (
+	maxFaultsBytes = 1 << 20
+	// adminReadTimeout bounds the arrival of a request's head and body, and not its execution.
+	adminReadTimeout    = 10 * time.Second
+	maxAdminConnections = 2048
+)
 
 // startAdmin runs on every node, because nodes without an admin listener also report their traffic.
 func (n *Node) startAdmin() {
@@ -54,18 +62,34 @@ func (n *Node) startAdminListener() error {
 	if err != nil {
 		return err
 	}
+	listener = limitAdminConnections(listener)
 	if credentials := n.environment.Credentials; credentials != nil {
 		listener = optionalTLSListener{listener, newAdminTLSConfig(n.tlsConfig, credentials, n.self.AdminHost())}
 	}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.registry.MustRegister(newExpiryGauge(n.tlsConfig))
-	server := &http.Server{
-		Handler: n.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnContext: addConnToContext, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-	}
+	server := newAdminServer(n.newAdminHandler(), n.logger)
 	n.serve(listener, server.Serve)
 	n.addCloser(func() { _ = server.Close() }) // fails only for a listener that is already closed
 	return nil
+}
+
+func newAdminServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: adminReadTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ConnContext: addConnToContext, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// limitAdminConnections keeps clients without credentials from taking the file descriptors that the stores need.
+func limitAdminConnections(listener net.Listener) net.Listener {
+	const limitDivisor = 8
+	connectionCount := uint64(maxAdminConnections)
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		connectionCount = min(connectionCount, limit.Cur/limitDivisor)
+	}
+	return netutil.LimitListener(listener, int(connectionCount))
 }
 
 // Gather implements prometheus.Gatherer for all metrics of the node.
