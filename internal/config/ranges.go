@@ -79,6 +79,10 @@ func (n Node) expand() ([]Node, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", field.key, err)
 		}
+		if len(nodes) == 1 && len(values) > 1 {
+			return nil, fmt.Errorf("name: %q describes one node, but %s %q has %d values; name needs a range such as {1...4} for several nodes",
+				n.Name, field.key, *field.value, len(values))
+		}
 		if len(nodes)%len(values) != 0 {
 			return nil, fmt.Errorf("%s: %q has %d values, which cannot be divided evenly among the %d nodes of name %q",
 				field.key, *field.value, len(values), len(nodes), n.Name)
