@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -156,6 +157,10 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 			return fmt.Errorf(`%w: scope %d has no "bucket", expected a name or %q`, errInvalid, index+1, adminapi.AllBuckets)
 		case adminapi.AllBuckets:
 			scope.Bucket = ""
+		}
+		if strings.Contains(scope.Bucket+scope.Prefix, "*") {
+			return fmt.Errorf(`%w: scope %d has "*" in bucket %q or prefix %q, which are matched literally; only a whole bucket name can be "*"`,
+				errInvalid, index+1, scope.Bucket, scope.Prefix)
 		}
 		if bucket := m.FindBucket(scope.Bucket); bucket != nil && bucket.Owner != key.Owner {
 			return fmt.Errorf("%w: scope %d names bucket %q of owner %q, which a key of owner %q cannot access",
