@@ -57,8 +57,8 @@ func newAdminCommand() *cobra.Command {
 	)
 	command.Long = `Inspect and operate a cluster.
 
-The commands call the admin listener of the first node in the cluster file that answers, with the
-root key in the security directory. $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY select another
+The commands call the admin listener of the first control node in the cluster file that answers, with
+the root key in the security directory. $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY select another
 administrator's key; with them and --endpoint, no cluster file is needed.
 
 A TARGET is a site, SITE/RACK, a node, NODE:PATH of a drive, or a drive ID.

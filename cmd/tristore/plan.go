@@ -86,7 +86,7 @@ Rebuild times are lower bounds for full drives.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&values.configPath, "config", "", "cluster `file` that describes the topology")
-	flags.IntVar(&values.nodesPerSite, "nodes-per-site", 4, "machines per site, each with all roles")
+	flags.IntVar(&values.nodesPerSite, "nodes-per-site", 4, "machines per site, each with all roles; use --config for fewer index nodes")
 	flags.IntVar(&values.drivesPerNode, "drives-per-node", 3, "data drives per machine")
 	flags.IntVar(&values.racksPerSite, "racks-per-site", 1, "racks per site")
 	flags.TextVar(&values.driveSize, "drive-size", config.Size(1<<40), "`size` of each drive")

@@ -46,6 +46,8 @@ var (
 	errInvalid  = errors.New("invalid request")
 	errNotFound = errors.New("not found")
 	errRefused  = errors.New("refused")
+	// A removed node cannot learn the result of its command, because control refuses it.
+	errSelfRemoval = errors.New("a node cannot remove itself; send the request to another node")
 )
 
 // Config configures a Service.
@@ -209,6 +211,8 @@ func chooseHTTPStatus(err error) int {
 		return http.StatusUnauthorized
 	case errors.Is(err, errReadOnly):
 		return http.StatusForbidden
+	case errors.Is(err, errSelfRemoval):
+		return http.StatusMisdirectedRequest
 	case errors.Is(err, errRefused):
 		return http.StatusConflict
 	default:

@@ -107,7 +107,10 @@ func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (a
 		if assignments := current.ListRemainingAssignments(online); len(assignments) > 0 {
 			return fmt.Errorf("%w: drain the targets first: %s", errRefused, strings.Join(assignments, "; "))
 		}
-		return markRemoved(current, removed, request.AcceptDataLoss)
+		if err := markRemoved(current, removed, request.AcceptDataLoss); err != nil || removed.Nodes[s.Transport.NodeID()] == nil {
+			return err
+		}
+		return errSelfRemoval
 	})
 }
 

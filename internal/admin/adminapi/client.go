@@ -96,7 +96,7 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte, resu
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial message is still useful
 	var failure ErrorResponse
 	if json.Unmarshal(text, &failure) == nil && failure.Error != "" {
-		return false, errors.New(failure.Error)
+		return response.StatusCode == http.StatusMisdirectedRequest, errors.New(failure.Error)
 	}
 	err = fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
 	if voterNames, hasNoMap := response.Header[WaitingVoterHeader]; hasNoMap {
