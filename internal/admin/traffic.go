@@ -28,6 +28,8 @@ const (
 	latencyBucketRatio = 1.0905
 )
 
+var uploadOperations = []string{"PutObject", "PostObject", "UploadPart"}
+
 var getTrafficMethod = rpc.NewMethod[rpc.Empty, adminpb.Traffic](800, "admin.GetTraffic", rpc.AnyNode)
 
 // trafficSum is a weighted sum of Traffic messages.
@@ -90,7 +92,7 @@ func (t *trafficSum) export() *adminpb.Traffic {
 
 func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Traffic, error) {
 	traffic := adminapi.Traffic{Operations: []adminapi.OperationTraffic{}}
-	var sum trafficSum
+	var sum, uploads trafficSum
 	for _, result := range callNodes(ctx, listLiveGateways(s.Control.Map()), func(ctx context.Context, nodeID uint32) (*adminpb.Traffic, error) {
 		return getTrafficMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
 	}) {
@@ -102,12 +104,23 @@ func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Tr
 	traffic.ReceivedBytesPerSecond = sum.receivedBytes
 	traffic.SentBytesPerSecond = sum.sentBytes
 	for _, operation := range sum.export().Operations {
-		traffic.Operations = append(traffic.Operations, adminapi.OperationTraffic{
-			Name: operation.Name, RequestsPerSecond: operation.Requests, ErrorsPerSecond: operation.Errors,
-			P50Seconds: estimateQuantile(operation.Latency, 0.5), P99Seconds: estimateQuantile(operation.Latency, 0.99),
-		})
+		traffic.Operations = append(traffic.Operations, describeOperation(operation))
+		if slices.Contains(uploadOperations, operation.Name) {
+			operation.Name = "Uploads"
+			uploads.add(&adminpb.Traffic{Operations: []*adminpb.OperationTraffic{operation}}, 1)
+		}
+	}
+	if merged := uploads.export().Operations; len(merged) > 0 {
+		traffic.Uploads = new(describeOperation(merged[0]))
 	}
 	return traffic, nil
+}
+
+func describeOperation(operation *adminpb.OperationTraffic) adminapi.OperationTraffic {
+	return adminapi.OperationTraffic{
+		Name: operation.Name, RequestsPerSecond: operation.Requests, ErrorsPerSecond: operation.Errors,
+		P50Seconds: estimateQuantile(operation.Latency, 0.5), P99Seconds: estimateQuantile(operation.Latency, 0.99),
+	}
 }
 
 // estimateQuantile returns the geometric mean of the bounds of the quantile's bucket, which is within 5% of it.
@@ -181,8 +194,10 @@ func (s *Service) readTrafficCounters() (*adminpb.Traffic, error) {
 			case "tristore_s3_sent_bytes_total":
 				counters.sentBytes = metric.Counter.GetValue()
 			case "tristore_s3_requests_total":
+				operation := counters.getOperation(getLabel(metric, "operation"))
+				operation.requests += metric.Counter.GetValue()
 				if status := getLabel(metric, "status"); status == "aborted" || strings.HasPrefix(status, "5") {
-					counters.getOperation(getLabel(metric, "operation")).errors += metric.Counter.GetValue()
+					operation.errors += metric.Counter.GetValue()
 				}
 			case "tristore_s3_request_duration_seconds":
 				counters.getOperation(getLabel(metric, "operation")).addHistogram(metric.Histogram)
@@ -195,7 +210,6 @@ func (s *Service) readTrafficCounters() (*adminpb.Traffic, error) {
 // addHistogram adds the native buckets of histogram. The offset of a span is relative to the end of the
 // previous span, and the count of a bucket is relative to that of the previous bucket.
 func (o *operationSum) addHistogram(histogram *dto.Histogram) {
-	o.requests += float64(histogram.GetSampleCount())
 	o.requestsByLatency[0] += float64(histogram.GetZeroCount())
 	deltas := histogram.PositiveDelta
 	bucketsPerDoubling := math.Exp2(float64(histogram.GetSchema()))

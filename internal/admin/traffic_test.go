@@ -27,6 +27,7 @@ func TestQuantilesOfSeveralGatewaysAreWithinFivePercent(t *testing.T) {
 				t.Fatal(err)
 			}
 			var gateway trafficSum
+			gateway.getOperation("PutObject").requests = 333
 			gateway.getOperation("PutObject").addHistogram(metric.Histogram)
 			total.add(gateway.export(), 1)
 		}

@@ -51,3 +51,21 @@ func TestTrafficIncludesRequestsBetweenPolls(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedUploadsCountAsRequestsWithoutLatency(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		writer := f.NewS3Client(0)
+		for _, nodeIndex := range f.ListNodes() {
+			for _, drive := range f.Disks(nodeIndex).Drives {
+				drive.Fail()
+			}
+		}
+		time.Sleep(10 * time.Second)
+		call(f, adminapi.GetTraffic, adminapi.Empty{})
+		status := writer.Put("refused", 1, 50_000).Status
+		uploads := call(f, adminapi.GetTraffic, adminapi.Empty{}).Uploads
+		if uploads == nil || uploads.RequestsPerSecond == 0 || uploads.ErrorsPerSecond != uploads.RequestsPerSecond || uploads.P50Seconds != 0 {
+			f.t.Errorf("the uploads are %+v after one PUT with status %d, expected a request and an error without latency", uploads, status)
+		}
+	})
+}

@@ -54,6 +54,8 @@ func TestSiteOutageAndLossOfControlQuorum(t *testing.T) {
 	b.waitUntil(`$$(".node.gray").length`, 12)
 	b.waitUntil(`$("#sites").textContent.includes("free")`, false)
 	b.waitForText("#capacity", "Unknown")
+	b.waitForText("#summary", "no range has a leader")
+	b.waitUntil(`$$(".drive.unknown").length`, 36)
 }
 
 func TestLiveCluster(t *testing.T) {
@@ -89,7 +91,7 @@ func TestLiveCluster(t *testing.T) {
 	b.waitUntil(`/photos\s+[1-9]\d*\s+[\d.]+ [kM]B/.test($("#buckets").innerText)`, true)
 	b.waitUntil(`$("#capacity td + td").textContent === $("#buckets td:nth-child(3)").textContent && $("#capacity .bar .blue").offsetWidth`, 0)
 	b.submitForm("#object-form", testcluster.Bucket, markup)
-	b.waitForText("#object-result", markup+`" in bucket "photos": not found`)
+	b.waitForText("#object-result", `has no object "`+markup)
 	b.submitForm("#object-form", testcluster.Bucket, hotPrefix+"0")
 	b.waitUntil(`$$("#object-result .badge").length`, 12)
 
@@ -103,9 +105,13 @@ func TestLiveCluster(t *testing.T) {
 	b.waitForText("#node-details tr:has(.critical)", failedDrive.Path())
 	b.waitUntil(`$$("#injected").length + $("#errors").textContent`, "0")
 
+	c.Kill(5)
+	b.waitForText("#object-result .critical", "offline")
+	c.Start(5)
+
 	c.Kill(0)
 	b.waitForText("#errors", "Node "+c.Config.Nodes[0].Name+" does not respond")
-	b.waitUntil(`$("#errors a").host`, c.Config.Nodes[c.ListSite(0)[1]].AdminAddress)
+	b.waitUntil(`$$("#errors a").at(-2).host`, c.Config.Nodes[c.ListSite(0)[1]].AdminAddress)
 	b.waitUntil(`$("#health").textContent`, "unknown")
 	c.Start(0)
 	b.waitForText("#sign-in-message", "The session has ended")
@@ -262,4 +268,12 @@ func TestLabelsOfALongPrefixDifferAtPhoneWidth(t *testing.T) {
 	b.waitUntil(`new Set($$("#heat-labels > *").map((label) => label.textContent)).size`, 8)
 	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 375, "height": 800, "deviceScaleFactor": 1, "mobile": false}, new(any))
 	b.waitUntil(`document.documentElement.scrollWidth <= 375 && $("#hot-prefixes").scrollWidth <= $("#hot-prefixes").clientWidth`, true)
+}
+
+func TestLowErrorRateAndRefusedUploads(t *testing.T) {
+	refused := adminapi.OperationTraffic{Name: "PostObject", RequestsPerSecond: 0.2, ErrorsPerSecond: 0.2}
+	b := openWithResponses(t, map[string]func() any{"traffic": func() any {
+		return adminapi.Traffic{Operations: []adminapi.OperationTraffic{refused}, Uploads: &refused}
+	}})
+	b.waitUntil(`$$("#operations td").map((cell) => cell.textContent).join()`, "PostObject,0.2,0.2,–,–")
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -61,7 +62,9 @@ func (m *metrics) observeRequest(r *request, isAborted bool, duration time.Durat
 		status = "aborted"
 	}
 	m.requests.WithLabelValues(r.operation.name, status).Inc()
-	m.durations.WithLabelValues(r.operation.name).Observe(duration.Seconds())
+	if r.status != http.StatusServiceUnavailable { // Refusals are fast, and would hide the latency of an overload.
+		m.durations.WithLabelValues(r.operation.name).Observe(duration.Seconds())
+	}
 	m.receivedBytes.Add(float64(r.payload.readBytes))
 	m.sentBytes.Add(float64(r.sentBytes))
 }

@@ -186,13 +186,15 @@ type ScrubStatus struct {
 // Traffic is the S3 traffic of the gateways that answered. It covers at least the time since the
 // previous request, or half a second if there was none for 30 s.
 type Traffic struct {
-	GatewayCount           int                `json:"gateway_count"`
-	Operations             []OperationTraffic `json:"operations"`
-	ReceivedBytesPerSecond float64            `json:"received_bytes_per_second"`
-	SentBytesPerSecond     float64            `json:"sent_bytes_per_second"`
+	GatewayCount int                `json:"gateway_count"`
+	Operations   []OperationTraffic `json:"operations"`
+	// Uploads is the sum of PutObject, PostObject and UploadPart. It is absent without any.
+	Uploads                *OperationTraffic `json:"uploads,omitempty"`
+	ReceivedBytesPerSecond float64           `json:"received_bytes_per_second"`
+	SentBytesPerSecond     float64           `json:"sent_bytes_per_second"`
 }
 
-// OperationTraffic is the traffic of one S3 operation. Latencies are within 5%.
+// OperationTraffic is the traffic of one S3 operation. Latencies are within 5%, and omit responses with status 503.
 type OperationTraffic struct {
 	Name              string  `json:"name"`
 	RequestsPerSecond float64 `json:"requests_per_second"`

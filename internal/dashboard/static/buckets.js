@@ -8,15 +8,17 @@ function describeAge({ complete, age_seconds: ageSeconds }) {
   return ageSeconds < 1 ? "now" : `${formatSeconds(Math.round(ageSeconds))} ago`;
 }
 
+function formatUsage(bucket) {
+  const cells = [formatInteger(bucket.object_count), ...[bucket.object_bytes, bucket.noncurrent_bytes, bucket.part_bytes].map(formatBytes)];
+  return bucket.complete || bucket.object_count > 0 ? cells : cells.map(() => "–");
+}
+
 export function renderBuckets({ buckets }) {
   const rows = buckets
     .toSorted((a, b) => b.object_bytes - a.object_bytes)
     .map((bucket) => [
       bucket.name,
-      formatInteger(bucket.object_count),
-      formatBytes(bucket.object_bytes),
-      formatBytes(bucket.noncurrent_bytes),
-      formatBytes(bucket.part_bytes),
+      ...formatUsage(bucket),
       describeAge(bucket),
     ]);
   renderIfChanged(findElement("buckets"), rows, () => [

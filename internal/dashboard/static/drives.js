@@ -18,14 +18,14 @@ let selectedName;
 function classifyDrive(drive, node) {
   if (drive.state === "removed") return ["removed", "gray"];
   if (drive.state === "failed" || drive.state === "rejected") return [drive.state, "critical"];
-  if (node.unknown) return ["unknown", "gray"];
+  if (node.unknown) return ["unknown", "gray unknown"];
   if (!drive.online) return ["offline", "critical"];
   if (drive.slow || drive.full) return [drive.slow ? "slow" : "full", "warning"];
   return drive.state === "draining" ? ["draining", "blue"] : ["online", "ok"];
 }
 
 function classifyNode(node) {
-  if (node.unknown) return ["unknown", "gray"];
+  if (node.unknown) return ["unknown", "gray unknown"];
   if (node.maintenance_until) return [node.up ? "maintenance" : "down for maintenance", "warning"];
   if (!node.up) return ["down", "critical"];
   if (node.store_failure) return ["index drive failed", "critical"];
@@ -73,9 +73,7 @@ function createNodeDetails(node) {
     createElement("code", "", drive.id),
     createBadge(classifyDrive(drive, node)),
     formatInteger(drive.slot_count),
-    formatBytes(drive.shard_bytes),
-    formatBytes(drive.available_bytes),
-    formatBytes(drive.capacity_bytes),
+    ...[drive.shard_bytes, drive.available_bytes, drive.capacity_bytes].map((byteCount) => (node.unknown ? "–" : formatBytes(byteCount))),
   ]);
   return [
     createElement("div", "title", createElement("h3", "", `${node.name} `, createBadge(classifyNode(node))), createElement("span", "muted", facts.filter(Boolean).join(" · "))),

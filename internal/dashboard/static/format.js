@@ -1,10 +1,13 @@
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const shortFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, notation: "compact" });
+const lowRateFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 const timeFormat = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
 const dateTimeFormat = new Intl.DateTimeFormat("en", { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
 
 export const formatInteger = (value) => integerFormat.format(value);
 export const formatShort = (value) => shortFormat.format(value);
+/** Keeps a rate below 10 distinct from zero. */
+export const formatRate = (value) => (value < 10 ? lowRateFormat : integerFormat).format(value);
 export const formatTime = (time) => timeFormat.format(time);
 export const formatDateTime = (time) => dateTimeFormat.format(time);
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -22,7 +22,11 @@ function listOtherNodes() {
   const candidates = (responses.nodes?.nodes ?? []).filter(
     (node) => node.admin_address && node.name !== responses.session?.node && node.state !== "removed" && (node.up || node.unknown),
   );
-  return [...Map.groupBy(candidates, (node) => node.site).values()].flatMap((nodes) => nodes.slice(0, LINKS_PER_SITE));
+  // The serving node's site comes last, because it may have failed with that node.
+  const servingSite = responses.nodes?.nodes.find((node) => node.name === responses.session?.node)?.site;
+  return [...Map.groupBy(candidates, (node) => node.site)]
+    .sort(([a], [b]) => (a === servingSite) - (b === servingSite))
+    .flatMap(([, nodes]) => nodes.slice(0, LINKS_PER_SITE));
 }
 
 function createStaleNotice() {

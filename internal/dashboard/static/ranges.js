@@ -33,5 +33,5 @@ function renderKeyTable(id, header, rows, emptyText) {
 
 export function renderRangeLists(ranges) {
   renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), "No requests.");
-  renderKeyTable("splits", ["Range from", "Time", "Reason", "Into"], listSplitRows(ranges), "No range has split.");
+  renderKeyTable("splits", ["Parent range from", "Time", "Reason", "Into"], listSplitRows(ranges), "No range has split.");
 }

@@ -25,7 +25,8 @@ export async function fetchText(path, options = {}) {
   const text = await response.text();
   if (response.ok) return text;
   if (response.status === 401) endSession("The session has ended. Sign in again.");
-  throw new Error(response.headers.get("Content-Type") === "application/json" ? JSON.parse(text).error : `status ${response.status}: ${text}`);
+  const message = response.headers.get("Content-Type") === "application/json" ? JSON.parse(text).error : `status ${response.status}: ${text}`;
+  throw Object.assign(new Error(message), { status: response.status });
 }
 
 async function signIn(event) {

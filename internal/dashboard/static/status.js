@@ -1,8 +1,8 @@
 // The header, the summary tiles, and the cards that describe stored data.
 
 import { createBar, createElement, createPathText, findElement, renderIfChanged, setStyle } from "./dom.js";
-import { formatBytes, formatCount, formatInteger, formatSeconds, formatShort, formatTime } from "./format.js";
-import { findOperation, sumOperations } from "./traffic.js";
+import { formatBytes, formatCount, formatInteger, formatRate, formatSeconds, formatShort, formatTime } from "./format.js";
+import { formatLatency, sumOperations } from "./traffic.js";
 
 const VOTER_COUNT = 9;
 const QUORUM_SIZE = 5;
@@ -35,24 +35,28 @@ function createQuorumTile({ control, index }) {
   return createTile("Live voters", `${liveCount} of ${VOTER_COUNT}`, detail, color);
 }
 
+function createIndexTile({ index }) {
+  if (index.range_count === 0) return createTile("Index", "unknown", "no range has a leader");
+  return createTile("Index", formatCount(index.range_count, "range"), `${formatCount(index.cells.length, "cell")}, ${formatShort(index.writes_per_second)} writes/s`);
+}
+
 function createTrafficTiles(traffic) {
-  const put = findOperation(traffic, "PutObject");
+  const put = traffic.uploads;
   const errorRate = sumOperations(traffic, "errors_per_second");
   return [
-    createTile("Requests", `${formatInteger(sumOperations(traffic, "requests_per_second"))}/s`, `${formatInteger(errorRate)} server errors/s`, errorRate > 0 ? "warning" : ""),
+    createTile("Requests", `${formatRate(sumOperations(traffic, "requests_per_second"))}/s`, `${formatRate(errorRate)} server errors/s`, errorRate > 0 ? "warning" : ""),
     createTile("Ingest", `${formatBytes(traffic.received_bytes_per_second)}/s`, `${formatBytes(traffic.sent_bytes_per_second)}/s sent`),
-    createTile("PUT latency, p99", put ? formatSeconds(put.p99_seconds) : "–", put ? `median ${formatSeconds(put.p50_seconds)}` : "no PUTs"),
+    createTile("PUT latency, p99", formatLatency(put?.p99_seconds), put ? `median ${formatLatency(put.p50_seconds)}` : "no PUTs"),
   ];
 }
 
 /** Either argument is undefined until its first response. */
 export function renderSummary(status, traffic) {
   if (!status) return;
-  const { index } = status;
   findElement("summary").replaceChildren(
     createMarginTile(status),
     ...(traffic ? createTrafficTiles(traffic) : []),
-    createTile("Index", formatCount(index.range_count, "range"), `${formatCount(index.cells.length, "cell")}, ${formatShort(index.writes_per_second)} writes/s`),
+    createIndexTile(status),
     createQuorumTile(status),
   );
 }

@@ -1,25 +1,26 @@
 // Request rates and latencies over time.
 
 import { createElement, createLegendEntry, createTable, findElement } from "./dom.js";
-import { formatInteger, formatSeconds, formatShort } from "./format.js";
+import { formatRate, formatSeconds, formatShort } from "./format.js";
 import { MAX_GAP_MS, SampleHistory } from "./history.js";
 
 const history = new SampleHistory("traffic");
 
-export const sumOperations = (traffic, field, pattern = /./) =>
-  traffic.operations.filter(({ name }) => pattern.test(name)).reduce((sum, operation) => sum + operation[field], 0);
-export const findOperation = (traffic, name) => traffic.operations.find((operation) => operation.name === name);
+export const sumOperations = (traffic, field) => traffic.operations.reduce((sum, operation) => sum + operation[field], 0);
+const findDownloads = (traffic) => traffic.operations.find(({ name }) => name === "GetObject");
+/** An operation whose requests were all refused has no latency. */
+export const formatLatency = (seconds) => (seconds ? formatSeconds(seconds) : "–");
 
 // getValue returns undefined for a sample without a value.
 const RATE_SERIES = [
   { label: "All", color: "gray", getValue: (traffic) => sumOperations(traffic, "requests_per_second") },
-  { label: "PUT", color: "blue", getValue: (traffic) => sumOperations(traffic, "requests_per_second", /^(PutObject|UploadPart)$/) },
-  { label: "GET", color: "teal", getValue: (traffic) => sumOperations(traffic, "requests_per_second", /^GetObject$/) },
+  { label: "PUT", color: "blue", getValue: (traffic) => traffic.uploads?.requests_per_second ?? 0 },
+  { label: "GET", color: "teal", getValue: (traffic) => findDownloads(traffic)?.requests_per_second ?? 0 },
   { label: "5xx", color: "critical", getValue: (traffic) => sumOperations(traffic, "errors_per_second") },
 ];
 const LATENCY_SERIES = [
-  { label: "PUT", color: "blue", getValue: (traffic) => findOperation(traffic, "PutObject")?.p99_seconds },
-  { label: "GET", color: "teal", getValue: (traffic) => findOperation(traffic, "GetObject")?.p99_seconds },
+  { label: "PUT", color: "blue", getValue: (traffic) => traffic.uploads?.p99_seconds || undefined },
+  { label: "GET", color: "teal", getValue: (traffic) => findDownloads(traffic)?.p99_seconds || undefined },
 ];
 
 function createSVGElement(tag, attributes, ...children) {
@@ -71,10 +72,10 @@ export function renderTraffic(traffic) {
     .toSorted((a, b) => b.requests_per_second - a.requests_per_second)
     .map((operation) => [
       operation.name,
-      formatInteger(operation.requests_per_second),
-      formatInteger(operation.errors_per_second),
-      formatSeconds(operation.p50_seconds),
-      formatSeconds(operation.p99_seconds),
+      formatRate(operation.requests_per_second),
+      formatRate(operation.errors_per_second),
+      formatLatency(operation.p50_seconds),
+      formatLatency(operation.p99_seconds),
     ]);
   findElement("operations").replaceChildren(
     rows.length ? createTable(["Operation", "Per s", "5xx", "p50", "p99"], rows) : createElement("p", "muted", "No requests."),
