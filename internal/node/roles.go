@@ -189,7 +189,7 @@ func (n *Node) startGateway() error {
 	n.startConfigurationRetries()
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
-		CheckAuthority: n.Control.Refusal,
+		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown,
 		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}

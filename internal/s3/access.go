@@ -47,7 +47,10 @@ func (r *request) admit() error {
 	if r.operation.target == targetUnauthenticated || r.operation.target == targetForm {
 		return nil
 	}
-	var err error
+	err := r.requireClusterTime()
+	if err != nil && r.query.Has("X-Amz-Signature") {
+		return err
+	}
 	if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil {
 		return err
 	}
@@ -59,6 +62,14 @@ func (r *request) admit() error {
 	}
 	r.moveQueryToHeaders()
 	return r.checkRequest(r.http.Header)
+}
+
+// requireClusterTime precedes the check of an expiry, which the local clock alone could postpone.
+func (r *request) requireClusterTime() error {
+	if r.isTimeKnown != nil && !r.isTimeKnown() {
+		return errSlowDown.withMessage("This gateway cannot check the expiry of the request, because it does not know the cluster time yet.")
+	}
+	return nil
 }
 
 // checkRequest validates the query and header of an authorized request, and sets r.conditions.

@@ -179,6 +179,9 @@ func (f *formFile) discardRemainder() (err error) {
 
 // admitForm authenticates and authorizes a form, and returns its policy.
 func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err error) {
+	if err := r.requireClusterTime(); err != nil {
+		return nil, err
+	}
 	if r.authorization, err = sigv4.ParseForm(fields); err != nil {
 		return nil, err
 	}

@@ -33,6 +33,7 @@ type handler struct {
 	recorder          *trace.Recorder
 
 	checkAuthority func() error
+	isTimeKnown    func() bool
 	verifier       sigv4.Verifier
 	corsCache      corsCache
 	memory         documentMemory
@@ -55,7 +56,7 @@ func newHandler(options Options) *handler {
 		recorder: options.Recorder,
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
-	h.checkAuthority = options.CheckAuthority
+	h.checkAuthority, h.isTimeKnown = options.CheckAuthority, options.IsTimeKnown
 	if h.now == nil {
 		h.now = time.Now
 	}

@@ -46,6 +46,8 @@ type Options struct {
 	MemoryLimit int64
 	// Recorder, if set, receives the completed requests while it is active.
 	Recorder *trace.Recorder
+	// IsTimeKnown, if set, is false while Now returns the local clock.
+	IsTimeKnown func() bool
 	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
