@@ -180,15 +180,16 @@ func (n *Node) startGateway() error {
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
 	dependencies.SiteMonitor = &n.siteMonitor
+	buckets := budgetedBuckets{n.Control, n.Control.Map, n.divideMemory(bucketBudgetDivisor)}
 	n.Store = object.NewStore(object.Config{
-		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index, Registerer: n.registry,
+		Source: n.Control, Extents: n.Control, Buckets: buckets, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
 	})
 	n.startConfigurationRetries()
 	options := s3.Options{
-		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
+		Store: n.Store, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown,
 		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,

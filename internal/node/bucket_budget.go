@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// bucketBudgetDivisor sets the share of memory_limit for bucket configurations. A node holds several copies of them.
+const bucketBudgetDivisor = 16
+
+// budgetedBuckets refuses a configuration that takes the cached buckets above maxBytes. Control's own limit
+// is the same for every memory_limit.
+type budgetedBuckets struct {
+	cluster.BucketTable
+	getMap   func() *cluster.Map
+	maxBytes int64
+}
+
+func (b budgetedBuckets) ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error) {
+	if err := b.checkGrowth(bucketID, modify); err != nil {
+		return nil, err
+	}
+	return b.BucketTable.ModifyBucket(ctx, bucketID, modify)
+}
+
+func (b budgetedBuckets) SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error {
+	if err := b.checkGrowth(bucketID, func(bucket *clusterpb.Bucket) { bucket.CorsXml = corsXML }); err != nil {
+		return err
+	}
+	return b.BucketTable.SetBucketCORS(ctx, bucketID, corsXML)
+}
+
+// checkGrowth admits every change that does not enlarge the bucket's documents, such as that of its versioning state.
+func (b budgetedBuckets) checkGrowth(bucketID uint64, modify func(*clusterpb.Bucket)) error {
+	buckets := b.getMap().Buckets
+	next := buckets[bucketID].CloneVT()
+	if next == nil {
+		return nil
+	}
+	modify(next)
+	totalBytes := countDocumentBytes(next) - countDocumentBytes(buckets[bucketID])
+	if totalBytes <= 0 {
+		return nil
+	}
+	for _, bucket := range buckets {
+		totalBytes += countDocumentBytes(bucket)
+	}
+	if totalBytes > b.maxBytes {
+		return fmt.Errorf("the configurations would have %d bytes, and memory_limit allows %d: %w", totalBytes, b.maxBytes, cluster.ErrTooManyBuckets)
+	}
+	return nil
+}
+
+func countDocumentBytes(bucket *clusterpb.Bucket) int64 {
+	return int64((&clusterpb.Bucket{CorsXml: bucket.CorsXml, LifecycleRules: bucket.LifecycleRules, Tags: bucket.Tags}).SizeVT())
+}

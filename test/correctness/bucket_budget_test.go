@@ -1,0 +1,37 @@
+package correctness
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, ModifyConfig: func(file *config.Cluster) {
+			for nodeIndex := range file.Nodes {
+				file.Nodes[nodeIndex].MemoryLimit = config.MinMemoryLimit
+			}
+		}})
+		const documentBytes = 64 << 10
+		for number := range int(config.MinMemoryLimit) / 16 / documentBytes {
+			bucket, err := f.Node(0).Control.CreateBucket(t.Context(), fmt.Sprint("bucket", number), "root")
+			requireNoError(t, err)
+			requireNoError(t, f.Node(0).Control.SetBucketCORS(t.Context(), bucket.Id, make([]byte, documentBytes)))
+		}
+		for query, document := range map[string]string{
+			"?cors":      "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule></CORSConfiguration>",
+			"?lifecycle": "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>",
+		} {
+			if actual := f.sendRequest(0, http.MethodPut, query, document); !strings.Contains(actual.body, "TooManyBuckets") {
+				t.Errorf("PUT %s returned %d %q, expected TooManyBuckets", query, actual.status, actual.body)
+			}
+		}
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+	})
+}
