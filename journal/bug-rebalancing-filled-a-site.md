@@ -27,6 +27,9 @@ otherwise never be balanced.
 
 `TestRebalancingLeavesSpaceForARebuild` and `TestRebuildAvoidsADriveThatIsFilledByFormerSlots` fail without the fix.
 
+The first reproduction passed in 3 of 3 runs. In two, a returned drive still reached 90 to 92% instead of about 81%,
+probably because a copy of 3 MiB ends before the drive's next report.
+
 ## Cost
 
 On a fuller site, rebalancing and drains pause until the files of former slots are deleted. A slot whose drive is filled
