@@ -252,6 +252,7 @@ func (n *Node) buildReport() controlclient.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
+	report.IndexSpace = n.measureIndexSpace()
 	_, report.IndexFailure = n.indexStore.Load()
 	_, report.ControlFailure = n.controlStore.Load()
 	return report

@@ -20,6 +20,19 @@ func (n *Node) listHosts() (hosts []*replication.Host) {
 	return hosts
 }
 
+// measureIndexSpace returns nil if no store is open. All stores share one drive.
+func (n *Node) measureIndexSpace() (total *controlpb.IndexSpace) {
+	for _, host := range n.listHosts() {
+		if space := host.GetSpace(); space != nil {
+			total = &controlpb.IndexSpace{
+				AvailableBytes: space.AvailableBytes, StoreBytes: total.GetStoreBytes() + space.StoreBytes,
+				LowDurationMs: max(total.GetLowDurationMs(), space.LowDuration.Milliseconds()),
+			}
+		}
+	}
+	return total
+}
+
 // findContradiction tells control whether a store of the node holds a contradicted replica.
 func (n *Node) findContradiction() controlpb.Contradiction {
 	storeCount := 0

@@ -31,9 +31,6 @@ const (
 	snapshotDirectory = "incoming"
 
 	driveCheckInterval = time.Second
-	// The reserve holds the memtable flushes and compactions that deletes need to free space.
-	reserveFraction = 50
-	minReserveBytes = 256 << 20
 )
 
 // ErrCorrupt reports that the store holds damaged data. The next Open moves it aside and starts empty.
@@ -60,9 +57,11 @@ type Store struct {
 	database      *pebble.DB
 	failure       *failureLatch
 	hasQuarantine bool
-	isSpaceLow    atomic.Bool
+	space         atomic.Pointer[Space]
 	writeStall    writeStall
 	ledger        ledger
+	// storeBytes belongs to MonitorDrive.
+	storeBytes uint64
 }
 
 // Open opens the database and calls initialize with it. If either fails with ErrCorrupt, Open moves the
@@ -220,9 +219,6 @@ func (s *Store) Err() error { return s.failure.get() }
 // HasQuarantine reports that this store replaces a corrupt one.
 func (s *Store) HasQuarantine() bool { return s.hasQuarantine }
 
-// IsSpaceLow reports that only the reserve of the store's drive is free.
-func (s *Store) IsSpaceLow() bool { return s.isSpaceLow.Load() }
-
 // Commit applies batch, which the caller still must close. An error has failed the store.
 func (s *Store) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error {
 	s.writeStall.wait(s.failure)
@@ -302,8 +298,10 @@ func (s *Store) MonitorDrive(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			metrics := s.database.Metrics()
+			s.storeBytes = metrics.DiskSpaceUsage()
 			s.checkDrive()
-			s.writeStall.set(s.database.Metrics().Levels[0].Sublevels >= maxLevel0SublevelCount)
+			s.writeStall.set(metrics.Levels[0].Sublevels >= maxLevel0SublevelCount)
 		case <-ctx.Done():
 			return
 		}
@@ -317,11 +315,7 @@ func (s *Store) checkDrive() {
 		return
 	}
 	s.tracking.checkNextFiles()
-	if s.checkWAL() != nil {
-		return
-	}
-	if usage, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
-		reserve := min(max(usage.TotalBytes/reserveFraction, minReserveBytes), usage.TotalBytes/4)
-		s.isSpaceLow.Store(usage.AvailBytes < reserve)
+	if s.checkWAL() == nil {
+		s.measureSpace()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tristore/tristore/internal/pebblestore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -179,6 +180,9 @@ func (h *Host) StoreID() uint64 { return h.store.id }
 // IsSpaceLow reports that only the reserve of the store's drive is free. The application must then
 // refuse writes that add data, and continue to accept deletes and fences.
 func (h *Host) IsSpaceLow() bool { return h.store.IsSpaceLow() }
+
+// GetSpace returns the last measurement of the store's drive, or nil if it has none.
+func (h *Host) GetSpace() *pebblestore.Space { return h.store.GetSpace() }
 
 // EstimateDiskUsage returns the approximate size of the flushed rows of descriptor.
 func (h *Host) EstimateDiskUsage(descriptor *Descriptor) (uint64, error) {

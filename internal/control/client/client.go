@@ -63,6 +63,7 @@ type Report struct {
 	RecoveryLagMs int64
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
+	IndexSpace                   *controlpb.IndexSpace
 	Contradiction                controlpb.Contradiction
 	ErasureReports               []*clusterpb.ErasureReport
 }

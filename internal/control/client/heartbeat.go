@@ -108,6 +108,7 @@ func (c *Client) sendHeartbeat() error {
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()
 		request.Drives = report.Drives
+		request.IndexSpace = report.IndexSpace
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction

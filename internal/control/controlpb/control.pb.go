@@ -897,6 +897,67 @@ func (x *FindLeaderResponse) GetClusterId() uint64 {
 	return 0
 }
 
+// IndexSpace describes the drive of a node's index directory.
+type IndexSpace struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AvailableBytes uint64                 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // Beyond the reserve.
+	StoreBytes     uint64                 `protobuf:"varint,2,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`             // Of the node's open stores.
+	LowDurationMs  int64                  `protobuf:"varint,3,opt,name=low_duration_ms,json=lowDurationMs,proto3" json:"low_duration_ms,omitempty"`  // The time for which less than the reserve has been free.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IndexSpace) Reset() {
+	*x = IndexSpace{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSpace) ProtoMessage() {}
+
+func (x *IndexSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSpace.ProtoReflect.Descriptor instead.
+func (*IndexSpace) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *IndexSpace) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *IndexSpace) GetStoreBytes() uint64 {
+	if x != nil {
+		return x.StoreBytes
+	}
+	return 0
+}
+
+func (x *IndexSpace) GetLowDurationMs() int64 {
+	if x != nil {
+		return x.LowDurationMs
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state           protoimpl.MessageState   `protogen:"open.v1"`
 	ClusterId       uint64                   `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -919,15 +980,16 @@ type HeartbeatRequest struct {
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
-	WallClockStepNs int64 `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	Partitioned     bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // As in cluster.Node.
+	WallClockStepNs int64       `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	Partitioned     bool        `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                // As in cluster.Node.
+	IndexSpace      *IndexSpace `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"` // Absent while no store is open, and before release 0.4.0.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1001,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1014,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -1088,6 +1150,13 @@ func (x *HeartbeatRequest) GetPartitioned() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetIndexSpace() *IndexSpace {
+	if x != nil {
+		return x.IndexSpace
+	}
+	return nil
+}
+
 type MapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1098,7 +1167,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1179,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1192,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -1156,7 +1225,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1237,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1250,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1240,7 +1309,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1321,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1334,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1320,7 +1389,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1401,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1414,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1371,7 +1440,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1452,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1465,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1427,7 +1496,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1508,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1521,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1544,7 +1613,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1625,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1638,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1679,7 +1748,13 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xc3\x06\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"~\n" +
+	"\n" +
+	"IndexSpace\x12'\n" +
+	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
+	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
+	"storeBytes\x12&\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\x82\a\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1704,7 +1779,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
 	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12 \n" +
-	"\vpartitioned\x189 \x01(\bR\vpartitioned\"N\n" +
+	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12=\n" +
+	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
+	"indexSpace\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
@@ -1777,7 +1854,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
@@ -1790,48 +1867,50 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*Counters)(nil),                // 8: tristore.control.Counters
 	(*NodeAddress)(nil),             // 9: tristore.control.NodeAddress
 	(*FindLeaderResponse)(nil),      // 10: tristore.control.FindLeaderResponse
-	(*HeartbeatRequest)(nil),        // 11: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 12: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 13: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 14: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 15: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 16: tristore.control.StatusRequest
-	(*Status)(nil),                  // 17: tristore.control.Status
-	(*NodeStatus)(nil),              // 18: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 19: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 20: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 21: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 22: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 23: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 24: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 25: tristore.cluster.GroupSummary
+	(*IndexSpace)(nil),              // 11: tristore.control.IndexSpace
+	(*HeartbeatRequest)(nil),        // 12: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),              // 13: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 14: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 15: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 16: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 17: tristore.control.StatusRequest
+	(*Status)(nil),                  // 18: tristore.control.Status
+	(*NodeStatus)(nil),              // 19: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 20: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 21: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 22: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 23: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 24: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 25: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 26: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	19, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	20, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	20, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	20, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	21, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	21, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	5,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	4,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	21, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	22, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	6,  // 7: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 8: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	20, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	21, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	9,  // 10: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	22, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	23, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	23, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	24, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	24, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	9,  // 15: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	20, // 16: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	25, // 17: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	18, // 18: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	11, // 19: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	11, // 15: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
+	9,  // 16: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	21, // 17: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	26, // 18: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	19, // 19: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	12, // 20: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -1854,7 +1933,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -338,6 +338,25 @@ func (m *FindLeaderResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *IndexSpace) CloneVT() *IndexSpace {
+	if m == nil {
+		return (*IndexSpace)(nil)
+	}
+	r := new(IndexSpace)
+	r.AvailableBytes = m.AvailableBytes
+	r.StoreBytes = m.StoreBytes
+	r.LowDurationMs = m.LowDurationMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IndexSpace) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	if m == nil {
 		return (*HeartbeatRequest)(nil)
@@ -358,6 +377,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.CertificateIssuedMs = m.CertificateIssuedMs
 	r.WallClockStepNs = m.WallClockStepNs
 	r.Partitioned = m.Partitioned
+	r.IndexSpace = m.IndexSpace.CloneVT()
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -1126,6 +1146,31 @@ func (this *FindLeaderResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *IndexSpace) EqualVT(that *IndexSpace) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AvailableBytes != that.AvailableBytes {
+		return false
+	}
+	if this.StoreBytes != that.StoreBytes {
+		return false
+	}
+	if this.LowDurationMs != that.LowDurationMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IndexSpace) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IndexSpace)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this == that {
 		return true
@@ -1237,6 +1282,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.Partitioned != that.Partitioned {
+		return false
+	}
+	if !this.IndexSpace.EqualVT(that.IndexSpace) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2319,6 +2367,54 @@ func (m *FindLeaderResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *IndexSpace) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IndexSpace) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IndexSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LowDurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowDurationMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.StoreBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.AvailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *HeartbeatRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2348,6 +2444,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexSpace != nil {
+		size, err := m.IndexSpace.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Partitioned {
 		i--
@@ -3380,6 +3488,25 @@ func (m *FindLeaderResponse) SizeVT() (n int) {
 	return n
 }
 
+func (m *IndexSpace) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AvailableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
+	}
+	if m.StoreBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreBytes))
+	}
+	if m.LowDurationMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowDurationMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3473,6 +3600,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.Partitioned {
 		n += 3
+	}
+	if m.IndexSpace != nil {
+		l = m.IndexSpace.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5476,6 +5607,114 @@ func (m *FindLeaderResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *IndexSpace) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IndexSpace: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IndexSpace: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			m.AvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreBytes", wireType)
+			}
+			m.StoreBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowDurationMs", wireType)
+			}
+			m.LowDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowDurationMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5956,6 +6195,42 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partitioned = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexSpace", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IndexSpace == nil {
+				m.IndexSpace = &IndexSpace{}
+			}
+			if err := m.IndexSpace.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

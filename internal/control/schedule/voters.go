@@ -2,11 +2,16 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/placement"
 )
+
+// fullVoterTimeout keeps a short lack of space, such as one during a compaction, from moving a whole store.
+const fullVoterTimeout = time.Minute
 
 // DescribeNode converts a node of the map for the placement package, with a DriveCount of zero.
 func DescribeNode(node *clusterpb.Node) placement.Node {
@@ -53,7 +58,7 @@ func PlanCells(o *Observation) []*clusterpb.Cell {
 	return changed
 }
 
-// listSpares returns the live, active nodes that have a working store and are not assigned.
+// listSpares returns the live, active nodes that have a working store with space, and are not assigned.
 func (o *Observation) listSpares(hasStore hasStoreFunc, assigned []uint32) []placement.Node {
 	isAssigned := make(map[uint32]bool, len(assigned))
 	for _, nodeID := range assigned {
@@ -62,7 +67,7 @@ func (o *Observation) listSpares(hasStore hasStoreFunc, assigned []uint32) []pla
 	var spares []placement.Node
 	for _, node := range o.Map.Nodes {
 		if node.State == clusterpb.Node_ACTIVE && !isAssigned[node.Id] && hasStore(node) &&
-			o.getCurrentHeartbeat(node.Id) != nil && !o.isInMaintenance(node) {
+			o.getCurrentHeartbeat(node.Id) != nil && !o.isInMaintenance(node) && o.getIndexSpace(node.Id).GetLowDurationMs() == 0 {
 			spares = append(spares, DescribeNode(node))
 		}
 	}
@@ -79,14 +84,35 @@ func (o *Observation) replaceVoters(voterIDs []uint32, spares []placement.Node, 
 	}
 	for index, voterID := range voterIDs {
 		node := o.Map.Nodes[voterID]
+		candidates := spares
 		if node.State == clusterpb.Node_ACTIVE && hasStore(node) && !o.isAbsent(node, delay) {
+			candidates = o.selectSparesForFullVoter(voterID, spares)
+		}
+		if len(candidates) == 0 {
 			continue
 		}
 		others := slices.Delete(slices.Clone(voters), index, index+1)
-		if spare, err := placement.ChooseVoter(int(node.Site), others, spares); err == nil {
+		if spare, err := placement.ChooseVoter(int(node.Site), others, candidates); err == nil {
 			voters[index] = spare
 			spares = slices.DeleteFunc(spares, func(other placement.Node) bool { return other.ID == spare.ID })
 		}
 	}
 	return placement.CollectIDs(voters), spares
+}
+
+func (o *Observation) getIndexSpace(nodeID uint32) *controlpb.IndexSpace {
+	return o.getCurrentHeartbeat(nodeID).GetIndexSpace()
+}
+
+// selectSparesForFullVoter returns none unless the index drive of voterID has been full for fullVoterTimeout. A follower
+// stores whatever its leaders admit, so it would exhaust its reserve. A spare needs a quarter more space than the voter's
+// stores occupy, so that two drives that are both too small do not replace each other in turn.
+func (o *Observation) selectSparesForFullVoter(voterID uint32, spares []placement.Node) []placement.Node {
+	space := o.getIndexSpace(voterID)
+	if space.GetLowDurationMs() < fullVoterTimeout.Milliseconds() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(spares), func(spare placement.Node) bool {
+		return o.getIndexSpace(spare.ID).GetAvailableBytes() <= space.StoreBytes+space.StoreBytes/4
+	})
 }

@@ -1,0 +1,20 @@
+# A follower with a full index drive exhausted its reserve beside an idle spare
+
+## Found
+By a model that reviewed the documented limits. A model that tested the index found that control also chose a full spare.
+
+## Symptom
+Ranges accept PUTs while five voters have space, so up to four full followers kept growing until their stores failed.
+
+## Cause
+Control chose and replaced voters without knowing the space of index drives.
+
+## Fix
+Heartbeats report that space. A spare without any is not chosen. A voter that has been full for 1 minute is replaced by a spare with 1.25 times the size of its stores available.
+Refusing PUTs earlier was rejected: one full drive would stop all writes of its cell.
+
+## Test
+`TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace`.
+
+## Cost
+One more field in a heartbeat, which release 0.3.0 ignores. Without a large enough spare in its site, a full follower can still exhaust its reserve.
