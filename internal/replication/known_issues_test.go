@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -67,5 +68,15 @@ func TestSnapshotRevealsAForkThatIsOver64TermsOld(t *testing.T) {
 		c.Network.Heal()
 		c.Start(listSiteNodes(1)...)
 		c.waitForContradiction(listSiteNodes(1)...)
+	})
+}
+
+func TestReplicaWithAWrongRowDoesNotServeIt(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "", expected "a"`})
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("committed", "a")
+		c.requireConvergence(rootGroupID)
+		requireNoError(t, c.Host(c.WaitForLeader(rootGroupID)).InjectRowLoss(replication.Span{Start: makeRowKey("c"), End: makeRowKey("d")}))
+		c.requireValue("committed", "a")
 	})
 }
