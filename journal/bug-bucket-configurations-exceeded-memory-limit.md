@@ -15,8 +15,10 @@ Every node caches all buckets, and their limit of 32 MiB did not depend on the m
 
 ## Fix
 
-A gateway refuses to enlarge the documents beyond 1/16 of its `memory_limit`. Changes that add no bytes to them still
-succeed.
+A gateway refuses to enlarge the documents beyond 1/16 of the part of its `memory_limit` above 96 MiB. Changes that add
+no bytes to them still succeed.
+
+The first attempt allowed 1/16 of the whole limit. With those 8 MiB, the nodes still peaked at 118 to 133 MiB.
 
 ## Test
 
@@ -24,5 +26,5 @@ succeed.
 
 ## Cost
 
-Gateways with less than 512 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
+Gateways with less than 608 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
 can still accept too much for a node with little.

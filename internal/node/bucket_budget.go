@@ -8,8 +8,12 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
-// bucketBudgetDivisor sets the share of memory_limit for bucket configurations. A node holds several copies of them.
-const bucketBudgetDivisor = 16
+// computeBucketBudget returns the bytes of bucket configurations that fit memoryLimit. A node holds several
+// copies of them, in addition to the memory that it needs without any.
+func computeBucketBudget(memoryLimit int64) int64 {
+	const baseBytes, divisor = 96 << 20, 16
+	return (memoryLimit - baseBytes) / divisor
+}
 
 // budgetedBuckets refuses a configuration that takes the cached buckets above maxBytes. Control's own limit
 // is the same for every memory_limit.

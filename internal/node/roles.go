@@ -180,7 +180,7 @@ func (n *Node) startGateway() error {
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
 	dependencies.SiteMonitor = &n.siteMonitor
-	buckets := budgetedBuckets{n.Control, n.Control.Map, n.divideMemory(bucketBudgetDivisor)}
+	buckets := budgetedBuckets{n.Control, n.Control.Map, computeBucketBudget(int64(n.self.MemoryLimit))}
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: buckets, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),

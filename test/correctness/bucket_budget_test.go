@@ -18,8 +18,8 @@ func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
 				file.Nodes[nodeIndex].MemoryLimit = config.MinMemoryLimit
 			}
 		}})
-		const documentBytes = 64 << 10
-		for number := range int(config.MinMemoryLimit) / 16 / documentBytes {
+		const budgetBytes, documentBytes = 2 << 20, 64 << 10
+		for number := range budgetBytes / documentBytes {
 			bucket, err := f.Node(0).Control.CreateBucket(t.Context(), fmt.Sprint("bucket", number), "root")
 			requireNoError(t, err)
 			requireNoError(t, f.Node(0).Control.SetBucketCORS(t.Context(), bucket.Id, make([]byte, documentBytes)))
