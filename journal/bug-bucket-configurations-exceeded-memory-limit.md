@@ -20,6 +20,10 @@ no bytes to them still succeed.
 
 The first attempt allowed 1/16 of the whole limit. With those 8 MiB, the nodes still peaked at 118 to 133 MiB.
 
+With 2 MiB, eight nodes peak at 82 to 91 MiB. The gateway that parses all 500 documents still peaked at 130 and 131 MiB
+in two runs, about as with 8 MiB. That remains open. The likely cause, not measured, is garbage up to the runtime's soft
+limit of 85%, plus the pages of the executable.
+
 ## Test
 
 `TestBucketConfigurationsAreLimitedByMemory` fails without the fix.
