@@ -110,7 +110,8 @@ func (o *Observation) findLostDrives() map[uint64]bool {
 	lost := map[uint64]bool{}
 	for _, drive := range o.Map.Drives {
 		node := o.Map.Nodes[drive.NodeId]
-		isFailed := drive.State == clusterpb.Drive_FAILED && !o.isInMaintenance(node) && o.SinceOutage[node.Site] > 0
+		isExpectedToReturn := o.isInMaintenance(node) && !o.isSuperseded(drive)
+		isFailed := drive.State == clusterpb.Drive_FAILED && !isExpectedToReturn && o.SinceOutage[node.Site] > 0
 		if isFailed || drive.State == clusterpb.Drive_REMOVED || o.isAbsent(node, delay) {
 			lost[drive.Id] = true
 		}
