@@ -80,7 +80,7 @@ func (c *directory) startCheck() <-chan struct{} {
 
 func (c *directory) check(current *drive) (*drive, error) {
 	if current != nil {
-		if current.getFailure() == nil && current.checkDirectory() == nil {
+		if current.getFailure() == nil && current.checkAccess() == nil {
 			current.closeIdleFiles()
 			current.expireExtentDeletions()
 		}
@@ -144,6 +144,9 @@ func (c *directory) open(previous *drive) (*drive, error) {
 		return nil, fmt.Errorf("directory %s holds a drive of node %q (ID %d)", c.filesystem.Path(), clusterMap.Nodes[loaded.nodeID].GetName(), loaded.nodeID)
 	case previous != nil && previous.driveID == loaded.driveID && !previous.canReopen():
 		return nil, previous.getFailure()
+	}
+	if err := checkWritable(c.filesystem); err != nil {
+		return nil, err
 	}
 	opened, err := openDrive(&c.service.environment, c.filesystem, volume, loaded, staleCopy)
 	if err != nil {

@@ -102,6 +102,15 @@ func (d *drive) checkDirectory() error {
 	return d.classifyPathError(err)
 }
 
+// checkAccess is checkDirectory, and also fails a read-only drive. Otherwise an idle one would count as
+// redundancy until its next write.
+func (d *drive) checkAccess() error {
+	if err := d.checkDirectory(); err != nil {
+		return err
+	}
+	return d.classifyPathError(checkWritable(d.filesystem.FS))
+}
+
 // classifyPathError fails the drive after an error that modified nothing, so the drive may be opened again.
 func (d *drive) classifyPathError(err error) error {
 	if err != nil && !isResourceShortage(err) {

@@ -15,7 +15,7 @@ func (s *Service) ProbeDrives(ctx context.Context) (workingIDs []uint64) {
 	for _, opened := range s.drives {
 		if opened.getFailure() == nil {
 			probeCount++
-			s.goroutines.Go(func() { results <- probeResult{opened.driveID, opened.checkDirectory()} })
+			s.goroutines.Go(func() { results <- probeResult{opened.driveID, opened.checkAccess()} })
 		}
 	}
 	s.mutex.RUnlock()

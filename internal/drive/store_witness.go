@@ -25,7 +25,7 @@ const (
 
 // StoreWitness keeps the sync counters of the node's index and control stores on its data drives. It
 // implements replication.DriveWitness. A record that is lost only weakens the evidence, so I/O errors
-// are left to the checks of the Service.
+// are not returned. A write error fails the drive, like that of a shard.
 type StoreWitness struct {
 	// Directories are read directly, because drives open only after control has a leader.
 	Directories []drivefs.FS
@@ -77,7 +77,7 @@ func (w *StoreWitness) WriteRecord(storeID uint64, record []byte) {
 	reports := service.Reports()
 	for _, index := range rand.Perm(len(reports)) {
 		opened, err := service.findDrive(reports[index].Id)
-		if err == nil && reports[index].Failure == "" && writeWitnessRecord(opened.filesystem, storeID, record) == nil {
+		if err == nil && reports[index].Failure == "" && opened.classifyWriteError(writeWitnessRecord(opened.filesystem, storeID, record)) == nil {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -180,6 +181,18 @@ func checkIdentity(filesystem drivefs.FS, expected identity) (err error) {
 		}
 	}
 	return fmt.Errorf("directory %s no longer holds drive %016x: %w", filesystem.Path(), expected.driveID, err)
+}
+
+// checkWritable returns an error only if the filesystem is read-only. It modifies nothing.
+func checkWritable(filesystem drivefs.FS) error {
+	file, err := filesystem.Open(formatSuperblockName(0), drivefs.ModeWrite)
+	if errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	if err == nil {
+		_ = file.Close() // Nothing was written.
+	}
+	return nil
 }
 
 // checkEmpty returns an error if the directory holds anything but the remains of an interrupted format.
