@@ -118,12 +118,13 @@ func (c *directory) open(previous *drive) (*drive, error) {
 	if err != nil {
 		return nil, err
 	}
+	isMountPoint := c.filesystem.IsMountPoint()
 	loaded, staleCopy, err := loadSuperblock(c.filesystem)
 	if errors.Is(err, errNoSuperblock) {
 		if err := checkEmpty(c.filesystem); err != nil {
 			return nil, err
 		}
-		if !volume.IsMountPoint && c.wasMountPoint(clusterMap, nodeID) {
+		if !isMountPoint && c.wasMountPoint(clusterMap, nodeID) {
 			return nil, fmt.Errorf("directory %s was a mount point and is not mounted", c.filesystem.Path())
 		}
 		if !isSettled {
@@ -153,7 +154,7 @@ func (c *directory) open(previous *drive) (*drive, error) {
 		return nil, err
 	}
 	c.mutex.Lock()
-	c.isMountPoint = volume.IsMountPoint
+	c.isMountPoint = isMountPoint
 	c.mutex.Unlock()
 	return opened, c.service.addDrive(opened)
 }

@@ -71,10 +71,7 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		}
 		return tcp.Listen(address)
 	}
-	environment.IsMountPoint = func(path string) bool {
-		volume, _ := drivefs.OS(path).Stat(".") // A missing path is no mount point.
-		return volume.IsMountPoint
-	}
+	environment.IsMountPoint = func(path string) bool { return drivefs.OS(path).IsMountPoint() }
 	environment.LockDirectories = func(isInUse func(string) bool) (func(), error) {
 		paths := slices.Clone(self.Drives)
 		if self.IndexDirectory != "" {

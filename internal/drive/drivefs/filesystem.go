@@ -41,6 +41,9 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// Stat describes the filesystem that holds a directory.
 	Stat(directory string) (Volume, error)
+	// IsMountPoint reports whether the drive directory exists and is on another device than its parent. In a
+	// container, that is its parent on the host.
+	IsMountPoint() bool
 }
 
 // File is an open file, used by one goroutine at a time.
@@ -92,8 +95,6 @@ type Volume struct {
 	CapacityBytes, AvailableBytes int64
 	// InodeCount is zero if the filesystem does not limit the number of files.
 	InodeCount, AvailableInodeCount uint64
-	// IsMountPoint reports whether the directory is on another device than its parent.
-	IsMountPoint bool
 	// DeviceID and Inode identify the directory on its machine. They are zero for one in memory.
 	DeviceID, Inode uint64
 }

@@ -92,7 +92,14 @@ func (m *Memory) countAvailableInodes() uint64 {
 	return m.inodeCount - min(fileCount, m.inodeCount)
 }
 
-// SetMountPoint sets Volume.IsMountPoint.
+// IsMountPoint implements FS.
+func (m *Memory) IsMountPoint() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isMountPoint
+}
+
+// SetMountPoint sets the result of IsMountPoint.
 func (m *Memory) SetMountPoint(isMountPoint bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -265,8 +272,8 @@ func (m *Memory) SyncDirectory(directory string) error {
 
 // Stat implements FS.
 func (m *Memory) Stat(directory string) (volume Volume, err error) {
-	err = m.runInDirectory(OperationMetadata, directory, func(node *inode) error {
-		volume = Volume{CapacityBytes: m.capacityBytes, AvailableBytes: max(0, m.capacityBytes-m.usedBytes), IsMountPoint: m.isMountPoint && node == m.root}
+	err = m.runInDirectory(OperationMetadata, directory, func(*inode) error {
+		volume = Volume{CapacityBytes: m.capacityBytes, AvailableBytes: max(0, m.capacityBytes-m.usedBytes)}
 		volume.InodeCount = m.inodeCount
 		volume.AvailableInodeCount = m.countAvailableInodes()
 		return nil

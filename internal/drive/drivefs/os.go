@@ -117,8 +117,8 @@ func (o OS) SyncDirectory(directory string) error {
 func (o OS) Stat(directory string) (Volume, error) {
 	path := o.resolve(directory)
 	var volume unix.Statfs_t
-	var self, parent unix.Stat_t
-	if err := cmp.Or(unix.Statfs(path, &volume), unix.Stat(path, &self), unix.Stat(path+"/..", &parent)); err != nil {
+	var self unix.Stat_t
+	if err := cmp.Or(unix.Statfs(path, &volume), unix.Stat(path, &self)); err != nil {
 		return Volume{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	blockSize := getBlockSize(&volume)
@@ -127,7 +127,6 @@ func (o OS) Stat(directory string) (Volume, error) {
 		AvailableBytes:      int64(volume.Bavail * blockSize),
 		InodeCount:          volume.Files,
 		AvailableInodeCount: volume.Ffree,
-		IsMountPoint:        self.Dev != parent.Dev,
 		DeviceID:            self.Dev,
 		Inode:               self.Ino,
 	}, nil
