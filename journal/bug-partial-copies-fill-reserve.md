@@ -21,7 +21,8 @@ change of the control leader, can still overcommit the reserve.
 
 ## Test
 
-`TestCompactionStartsOnlyOutputsThatFitIntoTheReserve`.
+`TestCompactionStartsOnlyOutputsThatFitIntoTheReserve`. `TestUnfinishedOutputKeepsItsReservation` shows both remaining cases, and is
+marked as expected to fail. Their fix needs the size of each open output in the replicated state, and was not attempted.
 
 ## Cost
 
