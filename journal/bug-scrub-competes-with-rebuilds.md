@@ -15,13 +15,14 @@ A drive's scheduler ranks only the operations at that drive. Nothing made scrubb
 ## Fix
 
 While any group rebuilds a slot, a scrub that is merely due waits, for at most half a period. Requested scrubs do not wait. The
-full-size run was not repeated, so it is unknown whether the backlog now shrinks. Moves that are running still continue, in the
-class below urgent rebuilds.
+full-size run was not repeated, so it is unknown whether the backlog now shrinks.
+
+A rebuild during a site outage also cancels the running moves that only balance drives. Control starts no move until the outage ends.
 
 ## Test
 
-`TestRebuildDelaysVerificationByHalfPeriod`.
+`TestRebuildDelaysVerificationByHalfPeriod` and `TestRebuildDuringOutageCancelsOnlyBalancingMoves`.
 
 ## Cost
 
-A cluster that is always rebuilding scrubs once per one and a half periods.
+A cluster that is always rebuilding scrubs once per one and a half periods. A cancelled move loses its copies.

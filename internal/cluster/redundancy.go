@@ -50,6 +50,16 @@ func (m *Map) FindUnavailableSites() [SiteCount]bool {
 	return unavailable
 }
 
+// IsAnyGroupRebuilding covers the cluster, because the rebuild of one drive reads from the drives of many groups.
+func (m *Map) IsAnyGroupRebuilding() bool {
+	for _, group := range m.Groups {
+		if !group.RebuildingSlots().IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
 // extentOrClass is an Extent or an ExtentClass.
 type extentOrClass[Count uint32 | uint64] interface {
 	GetState() clusterpb.Extent_State

@@ -24,16 +24,19 @@ func CountPausableGroups(m *cluster.Map) int {
 	return max(1, m.CountIngestGroups()/4)
 }
 
-// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, starts moves that drain drives
-// or balance them, and creates groups once no move is left. Existing data is spread over added drives
-// first, so that new groups do not concentrate on those drives.
+// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete or would delay an urgent
+// rebuild, starts moves that drain drives or balance them, and creates groups once no move is left.
+// Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
 	moveCount := 0
+	unavailableSites := o.Map.FindUnavailableSites()
+	hasOutage := slices.Contains(unavailableSites[:], true)
+	hasUrgentRebuild := hasOutage && o.Map.IsAnyGroupRebuilding()
 	for _, group := range o.Map.Groups {
 		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {
-			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) {
+			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) || hasUrgentRebuild && o.isMoveOptional(group) {
 				move = nil
 			}
 		}
@@ -48,8 +51,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 			changed = append(changed, next)
 		}
 	}
-	unavailableSites := o.Map.FindUnavailableSites()
-	if len(changed) > 0 || slices.Contains(unavailableSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+	if len(changed) > 0 || hasOutage || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
 	layout := BuildLayout(o, func(uint32) bool { return true }, random)
@@ -70,6 +72,12 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: o.Map.ChooseFirstGeneration(), DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
 	return changed
+}
+
+// isMoveOptional reports whether the move of group only balances the drives.
+func (o *Observation) isMoveOptional(group *clusterpb.Group) bool {
+	sourceID := group.DriveIds[group.Move.Slot]
+	return o.Map.IsDriveOnline(sourceID) && !o.Map.Drives[sourceID].Full && !IsDriveDraining(o.Map, sourceID)
 }
 
 func (o *Observation) canReceiveMove(driveID uint64) bool {

@@ -80,7 +80,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	startMs, verifiedMs, requestedMs := s.config.Now().UnixMilli(), cluster.FindVerifiedMs(row), clusterMap.Header.ScrubRequestedMs
 	complete, online := findCompleteSlots(row), findOnlineSlots(clusterMap, row)
 	isOverdue := startMs-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs || verifiedMs > startMs
-	if !isOverdue && (!complete.Subtract(online).IsEmpty() || isAnyGroupRebuilding(clusterMap)) {
+	if !isOverdue && (!complete.Subtract(online).IsEmpty() || clusterMap.IsAnyGroupRebuilding()) {
 		return nil
 	}
 	result := s.verifySlots(ctx, row, online)
@@ -124,16 +124,6 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		s.metrics.verifiedExtents.Inc()
 	}
 	return inspectionErr
-}
-
-// isAnyGroupRebuilding covers the cluster, because the rebuild of one drive reads from the drives of many groups.
-func isAnyGroupRebuilding(clusterMap *cluster.Map) bool {
-	for _, group := range clusterMap.Groups {
-		if !group.RebuildingSlots().IsEmpty() {
-			return true
-		}
-	}
-	return false
 }
 
 func findOnlineSlots(clusterMap *cluster.Map, row *clusterpb.Extent) erasure.SlotSet {
