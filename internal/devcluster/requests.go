@@ -85,8 +85,10 @@ func (c *Cluster) applySettings(ctx context.Context) error {
 		return nil
 	}
 	client := &adminapi.Client{HTTP: c.client, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
-	for _, member := range c.Describe().Nodes {
-		client.URLs = append(client.URLs, member.AdminEndpoint)
+	for _, member := range c.Config.Nodes {
+		if member.HasRole(config.RoleControl) {
+			client.URLs = append(client.URLs, c.formatURL(member.AdminAddress))
+		}
 	}
 	_, err := adminapi.ChangeSettings.Call(ctx, client, adminapi.Settings{Values: c.options.Settings})
 	return err
