@@ -28,7 +28,7 @@ const (
 // which both other sites agree. With fewer than two votes, the monotonic clock alone carries it.
 //
 // A time server can step the wall clocks of all sites at once. Where the vote would move the time by more
-// than a minute, the clocks therefore vote without their steps, unless isStepConfirmed.
+// than a minute, or the time is unknown, the clocks therefore vote without their steps, unless isStepConfirmed.
 //
 // A new leader starts from the time that its node had from the previous one. Nothing is stored, so
 // a time that was wrong in two sites has no effect after their clocks are corrected.
@@ -77,7 +77,7 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 func (s *timeSource) updateTime(m *cluster.Map) {
 	currentNs, wallClocks := s.ReadNs(), s.listSiteClocks(m, clockSample.extrapolateNs)
 	timeNs := chooseClusterTime(wallClocks, currentNs)
-	if currentNs != 0 && timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
+	if currentNs == 0 || timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
 		if steadyClocks := s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs); !isStepConfirmed(timeNs, wallClocks, steadyClocks) {
 			timeNs = chooseClusterTime(steadyClocks, currentNs)
 		}

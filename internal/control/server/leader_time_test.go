@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 )
@@ -38,5 +39,25 @@ func TestDelayedHeartbeatIsNoClockSample(t *testing.T) {
 	source.recordHeartbeat(cluster.NewEmptyMap(), 1, &controlpb.HeartbeatRequest{WallTimeNs: sentNs, ClusterTimeNs: sentNs})
 	if offset := source.computeOffset(1); offset != 0 {
 		t.Errorf("clock offset %s, expected 0", offset)
+	}
+}
+
+func TestRestartedLeaderIgnoresStepsOfRunningNodes(t *testing.T) {
+	const stepNs = int64(40 * 24 * time.Hour)
+	m := cluster.NewEmptyMap()
+	m.Nodes = map[uint32]*clusterpb.Node{1: {Site: 0}, 2: {Site: 1}, 3: {Site: 2}}
+	for _, senderIDs := range [][]uint32{{1, 2, 3}, {2, 3, 1}} {
+		source := newTimeSource(control.NewClock(time.Now))
+		for _, nodeID := range senderIDs {
+			heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: time.Now().UnixNano()}
+			if nodeID != 1 {
+				heartbeat.WallTimeNs += stepNs
+				heartbeat.WallClockStepNs = stepNs
+			}
+			source.recordHeartbeat(m, nodeID, heartbeat)
+		}
+		if !control.AreClocksClose(source.ReadNs(), time.Now().UnixNano()) {
+			t.Errorf("senders %v: the cluster time is %v, expected %v", senderIDs, time.Unix(0, source.ReadNs()), time.Now())
+		}
 	}
 }
