@@ -7,6 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -34,11 +35,20 @@ func CheckMembership(m *cluster.Map, peer rpc.Identity) error {
 	case node.GetState() == clusterpb.Node_REMOVED:
 		return fmt.Errorf("node %s was removed from the cluster: %w", node.Name, ErrWithdrawn)
 	case slices.Contains(node.GetWithdrawnCertificateIds(), peer.Certificate.ID),
-		peer.Certificate.ID != node.GetCertificateId() && peer.Certificate.IssuedMs < node.GetCertificateFloorMs():
+		peer.Certificate.ID != node.GetCertificateId() && peer.Certificate.IssuedMs < computeCertificateFloorMs(m, node):
 		return fmt.Errorf("certificate %016x of node %s predates its removal or a newer certificate; delete it and run \"tristore init\": %w",
 			peer.Certificate.ID, node.Name, ErrWithdrawn)
 	}
 	return CheckVersion(m, peer.Versions)
+}
+
+// computeCertificateFloorMs returns the earliest IssuedMs of a certificate that may replace the one of node. An undated
+// certificate is known to be newer only than one without roles.
+func computeCertificateFloorMs(m *cluster.Map, node *clusterpb.Node) int64 {
+	if node.GetCertificateId() > pki.RolelessCertificateID && m.Supports(release.Release040) {
+		return max(node.CertificateFloorMs, 1)
+	}
+	return node.GetCertificateFloorMs()
 }
 
 // CheckVersion refuses a binary that is too old. The cluster version only rises, so a stale map cannot
