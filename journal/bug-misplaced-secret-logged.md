@@ -16,9 +16,11 @@ Both recorded the ID as it was sent.
 
 They record an ID only if the cluster has that key, and the error for an unknown key no longer quotes it.
 
+A model that reviewed this fix found that the errors for a malformed credential still quoted it. They now omit the values.
+
 ## Test
 
-`TestSecretInThePositionOfAKeyIDIsNeitherTracedNorLogged`
+`TestSecretInThePositionOfAKeyIDIsNeitherTracedNorLogged`, `TestErrorOfMalformedHeaderOmitsMisplacedSecret`
 
 ## Cost
 

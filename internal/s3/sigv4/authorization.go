@@ -176,16 +176,17 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 }
 
 // setFields validates the fields that all three forms share. a.timestamp is already valid.
+// Its errors reach the trace, so they omit the values, which may be misplaced secrets.
 func (a *Authorization) setFields(algorithm, credential, signatureText string) error {
 	if algorithm != Algorithm {
-		return fmt.Errorf("the algorithm is %.64q, expected %s", algorithm, Algorithm)
+		return fmt.Errorf("the algorithm is not %s", Algorithm)
 	}
 	a.AccessKeyID, a.scope, _ = strings.Cut(credential, "/")
 	if len(credential) > maxCredentialLength || !strings.HasSuffix(a.scope, scopeSuffix) || strings.Count(a.scope, "/") != 3 {
-		return fmt.Errorf("the credential is %.256q, expected ACCESS_KEY/DATE/REGION%s", credential, scopeSuffix)
+		return fmt.Errorf("the credential is not ACCESS_KEY/DATE/REGION%s, or exceeds %d bytes", scopeSuffix, maxCredentialLength)
 	}
 	if date, _, _ := strings.Cut(a.scope, "/"); date != a.timestamp[:scopeDateLength] {
-		return fmt.Errorf("the credential date %q differs from the request date %s", date, a.timestamp)
+		return fmt.Errorf("the credential date differs from the request date %s", a.timestamp)
 	}
 	if signatureText == "" {
 		return errors.New("the signature is missing")
