@@ -15,10 +15,11 @@ The scan of the index merges the records of all versions and uploads of a key.
 ## Fix
 
 For each affected key, `damaged` and `audit` read its versions and uploads, and name each affected one by its ID.
+At first that missed a current null version, which a DELETE of the bare key only hides once the bucket has versioning.
 
 ## Test
 
-`TestDamagedNamesTheLostVersionsAndUploads`
+`TestDamagedNamesTheLostVersionsAndUploads`, `TestDamagedNamesCurrentNullVersionInVersionedBucket`
 
 ## Cost
 

@@ -107,3 +107,14 @@ func TestDamagedFailsIfItsOwnReadsTimeOut(t *testing.T) {
 		expectError(f, adminapi.ListDamaged, adminapi.Empty{}, `cannot tell whether key "video" is readable`)
 	})
 }
+
+func TestDamagedNamesCurrentNullVersionInVersionedBucket(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		f.sendS3Request(f.RootKey.AccessKey, f.RootKey.SecretKey, http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		f.damageShards(f.listShards("key-0"), (*drivefs.Memory).Remove)
+		report := call(f, adminapi.ListDamaged, adminapi.Empty{})
+		if !slices.ContainsFunc(report.Objects, func(fault adminapi.ObjectFault) bool { return fault.Key == "key-0" && fault.VersionID == "null" }) {
+			f.t.Errorf("the report is %+v, expected the null version of key-0", report)
+		}
+	})
+}

@@ -60,7 +60,8 @@ func (s *Service) visitVersions(ctx context.Context, key index.Key, visit func(a
 			return err
 		}
 		var fault adminapi.ObjectFault
-		if listed.Object.HasVersionId || !listed.IsLatest {
+		isVersioned := s.Control.Map().Buckets[key.BucketID].GetVersioning() != clusterpb.Versioning_VERSIONING_OFF
+		if isVersioned || listed.Object.HasVersionId || !listed.IsLatest {
 			fault.VersionID = listed.Object.FormatVersionID()
 		}
 		visit(fault, object.GetLocators())
