@@ -15,9 +15,9 @@ Key changes arrived only in the responses to heartbeats.
 
 ## Fix
 
-After 5 s without a heartbeat, a node reads the map of one reachable peer per second, each in turn, and adopts its
-revocations and scopes. The RPC method exists in 0.3.0. A peer without secrets serves as well as any, and no peer can
-add or restore a key.
+After 5 s without a heartbeat, a node reads the map of one reachable gateway or control node per second, each in turn, and adopts its
+revocations and scopes. The RPC method exists in 0.3.0. No peer can add or restore a key. The first version asked
+nodes of every role, so a compromised storage node could have widened a scope.
 
 A lease on the keys was rejected: it would stop all requests in an outage of control. For the same reason, a gateway
 keeps its keys if every node that it reaches is cut off too, because it observes the same in both cases.
@@ -33,5 +33,4 @@ expected to fail.
 
 ## Cost
 
-One call per node and second while control is unreachable. During that time, a compromised node of any role can change
-the scopes that a cut-off gateway applies.
+One call per node and second while control is unreachable.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -37,7 +36,7 @@ func (p *keyPoller) choosePeer(c *Client) uint32 {
 		return 0
 	}
 	if len(p.queue) == 0 {
-		p.queue = slices.Collect(maps.Keys(c.Map().Nodes))
+		p.queue = listKeySources(c.Map())
 		rand.Shuffle(len(p.queue), func(i, j int) { p.queue[i], p.queue[j] = p.queue[j], p.queue[i] })
 	}
 	for len(p.queue) > 0 {
@@ -47,6 +46,16 @@ func (p *keyPoller) choosePeer(c *Client) uint32 {
 		}
 	}
 	return 0
+}
+
+// listKeySources returns the nodes that hold every secret key. Any other node would gain rights by changing a scope.
+func listKeySources(m *cluster.Map) (nodeIDs []uint32) {
+	for _, node := range m.Nodes {
+		if node.State != clusterpb.Node_REMOVED && (node.Roles.GetGateway() || node.Roles.GetControl()) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
 }
 
 // pollKeyChanges applies the key changes in the map of nodeID to the cached map. That keeps its version, so

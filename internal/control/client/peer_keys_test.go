@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -26,5 +27,17 @@ func TestPeerCanRevokeKeysButNotAddOrRestoreThem(t *testing.T) {
 	narrowed := changed["narrowed"]
 	if len(changed) != 2 || !changed["dropped"].GetRevoked() || narrowed.GetSecret() != "secret" || narrowed.GetAdmin() || len(narrowed.GetScopes()) != 1 {
 		t.Fatalf("the changes are %v, expected one revocation and one new scope", changed)
+	}
+}
+
+func TestOnlyNodesWithSecretsAreSourcesOfKeyChanges(t *testing.T) {
+	m := &cluster.Map{Nodes: map[uint32]*clusterpb.Node{
+		1: {Id: 1, Roles: &clusterpb.Roles{Gateway: true}},
+		2: {Id: 2, Roles: &clusterpb.Roles{Control: true}, Down: true},
+		3: {Id: 3, Roles: &clusterpb.Roles{Storage: true, Index: true}},
+		4: {Id: 4, Roles: &clusterpb.Roles{Gateway: true}, State: clusterpb.Node_REMOVED},
+	}}
+	if actual := slices.Sorted(slices.Values(listKeySources(m))); !slices.Equal(actual, []uint32{1, 2}) {
+		t.Errorf("the sources are nodes %v, expected 1 and 2", actual)
 	}
 }
