@@ -44,8 +44,11 @@ func (c *selfCopy) findCurrentObject() (*object.Object, error) {
 		return c.source, nil
 	}
 	current, err := c.store.Get(c.ctx, c.address())
+	marker, isMarker := errors.AsType[*object.DeleteMarkerError](err)
 	switch {
-	case errors.Is(err, object.ErrNoSuchKey) && c.conditions.ifMatch == "":
+	case errors.Is(err, object.ErrNoSuchKey) && (!isMarker || marker.VersionID == object.NullVersionID):
+		return nil, object.ErrConflict // The source was deleted between the two reads.
+	case isMarker && c.conditions.ifMatch == "":
 		return nil, nil
 	case err == nil && current.VersionID == object.NullVersionID:
 		return c.source, nil // The commit fails if a write came between the two reads.
