@@ -1,0 +1,240 @@
+# Journal
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix with any failed attempts, its test and its cost.
+The README lists those that are still [open](../README.md#known-issues).
+
+- [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
+- [An accepted loss of data reissued IDs](bug-accepted-loss-starts-no-incarnation.md)
+- [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
+- [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
+- [The periodic audit skipped the ranges of an unreachable cell](bug-audit-skipped-an-unreachable-cell.md)
+- [`tristore bench` ignored the wrong answers of its preload](bug-bench-ignored-wrong-answers-in-its-preload.md)
+- [A blocked log kept nodes on a deposed control leader](bug-blocked-log-keeps-deposed-leader.md)
+- [Bucket configurations exceeded a small `memory_limit`](bug-bucket-configurations-exceeded-memory-limit.md)
+- [Concurrent DeleteObjects requests exceeded memory_limit](bug-bulk-deletions-exceed-memory.md)
+- [A range move dropped changes from the log](bug-change-log-gap-after-move.md)
+- [A restart of all replicas left a gap in the change log](bug-change-log-gap-after-restart.md)
+- [The change log of a leader without control stopped](bug-change-log-stops-without-control.md)
+- [`check --outage` reported the deliberate disconnections of `bench --phones`](bug-checker-counted-deliberate-disconnections.md)
+- [A read-back from another host hid stale reads](bug-checker-used-the-read-back-clock.md)
+- [The checkpoint of a diverged leader outlived its repair](bug-checkpoint-of-diverged-leader.md)
+- [Five voters that never restarted could not serve a child range](bug-child-of-skipped-split-is-unconfirmed.md)
+- [A brief step of the clocks expired objects and ended quarantines](bug-clock-steps-expired-objects.md)
+- [A node died when the reader of its log exited](bug-closed-log-ends-node.md)
+- [A correct completion got InvalidPart](bug-completion-refuses-resent-part.md)
+- [A container formatted the mount point of an unmounted drive](bug-container-formatted-unmounted-drive.md)
+- [A gateway that was cut off from control accepted revoked keys](bug-cut-off-gateway-kept-revoked-keys.md)
+- [Damage that was reported during a rebuild was forgotten](bug-damage-during-rebuild.md)
+- [`damaged` listed readable objects](bug-damaged-listed-readable-objects.md)
+- [`damaged` omitted an extent that had lost every shard](bug-damaged-omitted-extent-without-shards.md)
+- [`damaged` named the key instead of the lost version](bug-damaged-omitted-version.md)
+- [The dashboard showed misleading values](bug-dashboard-showed-misleading-values.md)
+- [A data drive that was mounted as the index directory received both stores](bug-data-drive-used-as-index-directory.md)
+- [Health reported `DATA_UNRECOVERABLE` although no object was lost](bug-data-unrecoverable-without-a-loss.md)
+- [A delayed PUT kept the Last-Modified of the object that it replaced](bug-delayed-put-keeps-last-modified.md)
+- [One key with a control character fails a whole DeleteObjects](bug-delete-objects-control-characters.md)
+- [`dev --set` failed if the first node lacked the control role](bug-dev-settings-sent-to-any-node.md)
+- [A running node kept a drained drive from being unmounted](bug-drained-drive-cannot-be-unmounted.md)
+- [A transient failure cancelled a drive's drain](bug-drive-failure-cancelled-drain.md)
+- [An early release made a recovery deny its loss](bug-early-release-hides-loss.md)
+- [An empty or malformed value was taken for an absent one](bug-empty-value-taken-for-absent.md)
+- [An erasure was complete while deleted keys remained in the change log](bug-erasure-misses-late-change-log.md)
+- [An erasure was reported complete while a drive held the object](bug-erasure-misses-moved-file.md)
+- [An erasure missed the scratch database of an interrupted recovery](bug-erasure-misses-recovery-scratch.md)
+- [A gateway without cluster time served an expired presigned URL](bug-expired-url-was-served-without-cluster-time.md)
+- [Expiry continued while deletions were suspended](bug-expiry-ignores-suspension.md)
+- [A form's second file and three digests were ignored](bug-form-values-ignored.md)
+- [After a short overload, a gateway kept refusing forms](bug-forms-stay-refused.md)
+- [A follower with a full index drive exhausted its reserve beside an idle spare](bug-full-index-follower-exhausts-reserve.md)
+- [One full spare blocked the replacement of voters in every site](bug-full-spare-blocks-replacements.md)
+- [The guards ignored an extent with many damaged slots](bug-guards-ignored-damaged-extent.md)
+- [Health and `safe-to-stop` ignored a failed link](bug-guards-ignored-failed-link.md)
+- [`safe-to-stop` ignored full index drives](bug-guards-ignored-full-index.md)
+- [HAProxy answered requests for the key _ready](bug-haproxy-answers-key-ready.md)
+- [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
+- [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
+- [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
+- [A hung index drive blocked the start of its node](bug-hung-index-drive-blocks-start.md)
+- [A hung index drive was never replaced](bug-hung-index-drive-keeps-its-votes.md)
+- [A drive with hung writes blocked the rebuild of other drives](bug-hung-writes-block-repair.md)
+- [One partly partitioned gateway stopped collection in the whole cluster](bug-idle-gateway-stops-collection.md)
+- [`init` overwrote the only `ca.key`](bug-init-replaced-authority-key.md)
+- [A large map never reaches a node on a slow link](bug-large-map-never-arrives-on-a-slow-link.md)
+- [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
+- [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
+- [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
+- [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
+- [A long copy was stored, but reported InternalError](bug-long-copy-stored-with-error.md)
+- [A diverged replica served for another period if its verdict was lost](bug-lost-consistency-verdict.md)
+- [A gateway whose registration was lost accepted a revoked key](bug-lost-registration-keeps-revoked-key.md)
+- [Maintenance deferred the rebuild of a replaced drive](bug-maintenance-deferred-replaced-drive.md)
+- [A secret in the position of an access key ID reached the trace and the logs](bug-misplaced-secret-logged.md)
+- [A missing node name was reported as an error of `rack`](bug-missing-node-name-was-blamed-on-rack.md)
+- [A new administrator's key got 401](bug-new-administrator-key-refused.md)
+- [With the documented settings, nginx could not return a stored object](bug-nginx-cannot-return-object.md)
+- [With the documented settings, nginx repeated writes](bug-nginx-repeats-writes.md)
+- [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
+- [During an upgrade, a self-copy of the null version undid a deletion](bug-null-self-copy-undoes-deletion.md)
+- [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
+- [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
+- [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
+- [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
+- [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)
+- [One paused node blocked the changes of `tristore admin`](bug-paused-node-blocks-admin-changes.md)
+- [Paused packing stopped compaction on nearly full drives](bug-paused-packing-stops-compaction.md)
+- [A PUT during a recovery of control was lost](bug-put-during-control-recovery.md)
+- [Quarantined extents were not rebuilt](bug-quarantined-extent-is-not-rebuilt.md)
+- [Groups kept two slots in one rack after a rack had returned](bug-rack-spread-was-not-restored.md)
+- [Repair stayed stopped after its rate was raised](bug-raised-rate-is-ignored.md)
+- [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
+- [Rebalancing filled a site that was 60% full](bug-rebalancing-filled-a-site.md)
+- [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
+- [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
+- [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
+- [A recovery was refused without the largest site](bug-recovery-refused-without-largest-site.md)
+- [A recovery replaced voters that were only stopped](bug-recovery-replaces-stopped-voters.md)
+- [A recovery restored a deleted recovery extent as sealed](bug-recovery-restores-deleted-recovery-extent.md)
+- [A recovery took undecodable stripes for the end of the log](bug-recovery-skips-undecodable-log.md)
+- [A recovery undid an acknowledged revocation](bug-recovery-undoes-revocation.md)
+- [Refused change requests were not logged](bug-refused-change-not-logged.md)
+- [A refused upload from a slow client is reset](bug-refused-slow-upload-reset.md)
+- [The release of a recovery dropped the fence of old stores](bug-release-truncates-recovered-spans.md)
+- [The removal of the serving node succeeded, and reported a failure](bug-removal-of-the-serving-node-reported-failure.md)
+- [`remove` approved a node whose slot had one damaged block](bug-remove-ignored-marked-slot.md)
+- [A removed replica never retired if its peers had new stores](bug-removed-replica-never-retires.md)
+- [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
+- [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)
+- [A repeated recovery of control reused its incarnation](bug-repeated-recovery-reuses-incarnation.md)
+- [A test delivered a response from after its power loss](bug-response-after-simulated-power-loss.md)
+- [A restarted control leader accepted the steps of wall clocks](bug-restarted-leader-accepted-clock-step.md)
+- [A control group that was restored from copies deleted later objects](bug-restored-control-deletes-later-extents.md)
+- [A revoked administrator's key created a new one](bug-revoked-administrator-changed-cluster.md)
+- [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
+- [A recovery after a rotation of the root key lost all other access keys](bug-root-key-rotation-loses-access-keys.md)
+- [A scope with `*` in its prefix was accepted](bug-scope-with-a-wildcard-matched-nothing.md)
+- [A key with scopes could remove versioning from an empty bucket](bug-scoped-key-removes-versioning.md)
+- [Scrubbing competed with urgent rebuilds](bug-scrub-competes-with-rebuilds.md)
+- [A scrub counted as complete without reading every shard](bug-scrub-skips-shards.md)
+- [An extent with five rebuilt slots was never sealed](bug-seal-ignores-fence-on-damaged-slot.md)
+- [A new group could elect a second leader for its first term](bug-second-leader-of-first-term.md)
+- [A copy onto its own key committed without the conditions that it relied on](bug-self-copy-assumptions-unchecked.md)
+- [A stripe with two wrongly encoded units was unreadable](bug-several-wrong-units.md)
+- [A shutdown dropped the pending hints of garbage and damage](bug-shutdown-drops-hints.md)
+- [Slow readers of listings blocked DeleteObjects](bug-slow-listings-block-deletions.md)
+- [A source that timed out was chosen again for every unit](bug-slow-source-stalls-repair.md)
+- [A snapshot overwrote another history that had the same terms](bug-snapshot-overwrites-fork-in-repeated-term.md)
+- [A copy that waited for storage sent no status, and outlived its client](bug-stalled-copy-ignores-client.md)
+- [Intact drives stayed failed after a stall](bug-stalled-drive-stays-failed.md)
+- [The status paired codes with the margins of other codes](bug-status-paired-codes-with-wrong-margins.md)
+- [`status` recommended a recovery where an attestation loses nothing](bug-status-recommends-recovery-for-five-voters.md)
+- [The status understated the age of the recovery point](bug-status-understates-recovery-lag.md)
+- [A store acknowledged writes to files that a restart would not find](bug-store-acknowledges-on-deleted-files.md)
+- [A replaced drive was removed while an open extent needed it](bug-superseded-drive-removed-early.md)
+- [A truncated form stored a partial object](bug-truncated-form-stores-partial-object.md)
+- [A truncated table stopped reads, and the store kept leading](bug-truncated-table-stops-reads.md)
+- [A range stayed without a leader after a swap of voters](bug-unconfirmed-learners-are-promoted.md)
+- [Undelete destroyed a noncurrent null version](bug-undelete-destroys-null-version.md)
+- [One failed object hid the gap warning of `undelete`](bug-undelete-failure-hides-gap.md)
+- [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)
+- [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)
+- [`undelete` restored objects that were deleted before `--time`](bug-undelete-restores-earlier-deletions.md)
+- [`undelete` copied another owner's objects, or found no deleted bucket](bug-undelete-selects-wrong-buckets.md)
+- [A group that cannot be fenced is not rebuilt](bug-unfenced-group-is-not-rebuilt.md)
+- [A drive whose reads all failed kept its slots](bug-unreadable-drive-is-never-failed.md)
+- [An unsigned header cancelled a signed length, range or condition](bug-unsigned-header-cancels-signed-limit.md)
+- [A certificate that was replaced before its first use stayed valid](bug-unused-certificate-stayed-valid.md)
+- [An upload was aborted before the age that its rule names](bug-upload-aborted-before-its-rule.md)
+- [ListMultipartUploads exceeded memory_limit](bug-upload-listing-exceeds-memory.md)
+- [A version listing repeated versions after a deleted marker](bug-version-listing-repeats.md)
+- [A page of versions showed a state of a key that never existed](bug-version-page-reads-two-instants.md)
+- [Deleting the versions of one key stalled its range](bug-version-purge-stalls-range.md)
+- [Drives acknowledged writes to deleted and rolled-back shard files](bug-write-to-changed-shard-file.md)
+- [XML attributes took a gateway past memory_limit](bug-xml-attributes-exceed-memory.md)
+
+## Design decisions
+
+- [Admission under overload](admission.md)
+- [Baseline](baseline.md)
+- [Pacing large objects](bulk-pacing.md)
+- [Cluster identity](cluster-identity.md)
+- [Cluster time](cluster-time.md)
+- [Cluster version](cluster-version.md)
+- [Review of the safety-critical code](code-review.md)
+- [Code width](code-width.md)
+- [Collection and audit at 25 billion objects](collection-at-scale.md)
+- [Commit order and garbage collection](commit-order.md)
+- [Work that all nodes start at once](connection-storms.md)
+- [Control: one Raft group for 1,000 nodes and 4 PB](control.md)
+- [Dashboard and request trace](dashboard.md)
+- [Deletion proofs](deletion-proofs.md)
+- [Erasure codec](erasure-codec.md)
+- [Erasure with a bound](erasure-period.md)
+- [Failover time](failover-time.md)
+- [The fault check on separate machines](fault-check.md)
+- [The fixed cost of the main job](fixed-cost.md)
+- [One design for flow control](flow-control.md)
+- [A gateway's processor time](gateway-cpu.md)
+- [Health from evidence](health-evidence.md)
+- [Checking histories](history-checker.md)
+- [A hot key](hot-key.md)
+- [The HTTP server](http-server.md)
+- [The cost of an index commit](index-commit-path.md)
+- [Congestion control of the index client](index-congestion.md)
+- [An index cell with 200 million entries](large-index.md)
+- [An unreadable object and an unresolved write, found by 10,000 schedules](last-shard.md)
+- [The load generator](load-generator.md)
+- [Local parity](local-parity.md)
+- [The index behind 200 gateways](many-gateways.md)
+- [MD5 for the ETag](md5.md)
+- [Recovering the metadata from the data drives](metadata-recovery.md)
+- [Nine voters, and how they change](nine-voters.md)
+- [Node authority](node-authority.md)
+- [Encryption between nodes](node-encryption.md)
+- [Operations that were slower than in release 0.2.0](operation-throughput.md)
+- [Earlier figures on one machine](performance-0.2.0.md)
+- [Release 0.3.0 against 0.2.0 on one machine](performance-0.3.0.md)
+- [Photo PUTs at 4,096 connections](photo-put-regression.md)
+- [Placement: groups, allocation and rebalancing](placement.md)
+- [Processor count, TLS and other CPU costs of a PUT](processor-count.md)
+- [The tail of small PUTs](put-tail.md)
+- [Reads without the leader](quorum-reads.md)
+- [The race detector and virtual time](race-detector.md)
+- [Paying for nine voters](raft-batching.md)
+- [Finding a key's range](range-directory.md)
+- [Splitting and spreading index ranges](range-splits.md)
+- [The cost of reads and of large objects](read-path.md)
+- [Overlapping a GET's index read with its shard read](read-prefetch.md)
+- [Readiness and the drain](readiness.md)
+- [Faults on real processes](real-process-faults.md)
+- [Dividing 204 cores](reference-cluster.md)
+- [Client latency during repacking](repacking-latency.md)
+- [Repacking](repacking.md)
+- [Repair beside clients](repair-pacing.md)
+- [Repair](repair.md)
+- [Verifying a restarted replica](replica-verification.md)
+- [Restarting with a disk that may be old](restart-protocol.md)
+- [Proving that a store is current](rollback-evidence.md)
+- [Following the runbooks](runbooks.md)
+- [Round trips and slow clients in S3 operations](s3-operations.md)
+- [Scaling out](scale-out.md)
+- [Scrubbing](scrubbing.md)
+- [Sealing an extent](sealing.md)
+- [Shard file I/O](shard-file-io.md)
+- [Rebuilding repacked data](shared-source-reads.md)
+- [The whole-cluster simulation](simulation.md)
+- [The main job on one machine](single-machine-roofline.md)
+- [The second in which a site fails](site-outage.md)
+- [Slow clients](slow-clients.md)
+- [When all drives become slow](slow-drives.md)
+- [Slow uploads and garbage collection](slow-uploads.md)
+- [What grows in two hours](soak.md)
+- [Damaged stores, diverged replicas and failed syncs](store-recovery.md)
+- [When to close a stripe](stripe-batching.md)
+- [Fewer stripes on more gateways](stripe-sharing.md)
+- [The node-to-node transport](transport.md)
+- [Unapplied work](unapplied-work.md)
+- [Versioning and lifecycle rules](versioning.md)
+- [Videos in an overload](videos-in-an-overload.md)
+- [The cost of a wake-up](wake-ups.md)
