@@ -16,10 +16,15 @@ DeleteBucket needed only the right to write, although it drops settings that no 
 
 A key with scopes cannot delete a bucket that has versioning or lifecycle rules in a refreshed map.
 
+One check before the deletion was not enough: versioning that was enabled during the deletion got 200, and the deletion 204. The
+gateway now checks again while the bucket is closed. A change of the configuration, once control has it, cancels an undecided
+deletion, and gets `NoSuchBucket` after a decided one. Each side writes before it reads the other's state, so one sees the other.
+
 ## Test
 
-`TestScopedKeyCannotDeleteABucketWithVersioningOrRules`.
+`TestScopedKeyCannotDeleteABucketWithVersioningOrRules` and `TestScopedBucketDeletionAndVersioningExcludeEachOther`.
 
 ## Cost
 
-Such a bucket needs a key without scopes for its deletion.
+Such a bucket needs a key without scopes for its deletion. A scoped DeleteBucket refreshes the map two more times, and a change of
+the configuration makes one more index read.

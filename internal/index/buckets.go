@@ -43,6 +43,19 @@ const (
 //  4. Copy the decision to every range. A range stays closed until then, so DELETED proves that
 //     all ranges were empty at one time.
 func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, error) {
+	return c.DeleteBucketIf(ctx, bucketID, nil)
+}
+
+// DeleteBucketIf is DeleteBucket with a precondition, which may be nil. Each attempt calls checkPrecondition between steps
+// 2 and 3, and an error reopens the bucket and is returned. Whoever invalidates the precondition then calls CancelBucketDeletion.
+func (c *Client) DeleteBucketIf(ctx context.Context, bucketID uint64, checkPrecondition func() error) (Released, error) {
+	var preconditionErr error
+	isAllowed := func() bool {
+		if checkPrecondition != nil {
+			preconditionErr = checkPrecondition()
+		}
+		return preconditionErr == nil
+	}
 	for {
 		// Listing first spares the writers of a bucket that is in use.
 		hasKeys, err := c.hasKeys(ctx, bucketID)
@@ -52,14 +65,31 @@ func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, e
 		if err != nil && !errors.Is(err, ErrBucketDeleted) {
 			return nil, err
 		}
-		released, isDeleted, err := c.attemptBucketDeletion(ctx, bucketID)
+		released, isDeleted, err := c.attemptBucketDeletion(ctx, bucketID, isAllowed)
 		if err != nil {
 			return nil, fmt.Errorf("%w: delete bucket %d: %s", ErrOutcomeUnknown, bucketID, err.Error())
 		}
 		if isDeleted {
 			return released, nil
 		}
+		if preconditionErr != nil {
+			return nil, preconditionErr
+		}
 	}
+}
+
+// CancelBucketDeletion makes an undecided deletion of the bucket start again. It fails with ErrBucketDeleted.
+func (c *Client) CancelBucketDeletion(ctx context.Context, bucketID uint64) error {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: indexkey.BucketSpan(bucketID).Start})
+	marker := result.GetDetails().GetMarker()
+	isDeleted := marker.GetState() == indexpb.BucketMarker_DELETED
+	if marker.GetState() == indexpb.BucketMarker_CLOSING {
+		_, isDeleted, err = c.decideBucketDeletion(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: marker.Attempt})
+	}
+	if isDeleted {
+		return ErrBucketDeleted
+	}
+	return err
 }
 
 func (c *Client) hasKeys(ctx context.Context, bucketID uint64) (bool, error) {
@@ -72,7 +102,7 @@ func (c *Client) hasKeys(ctx context.Context, bucketID uint64) (bool, error) {
 	return len(entries) > 0, err
 }
 
-func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (released Released, isDeleted bool, err error) {
+func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64, isAllowed func() bool) (released Released, isDeleted bool, err error) {
 	span := indexkey.BucketSpan(bucketID)
 	result, err := c.changeMarker(ctx, indexpb.Mutation_BEGIN_BUCKET_DELETION, span.Start, nil)
 	if err != nil {
@@ -86,7 +116,7 @@ func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (re
 		if err != nil {
 			return nil, false, err
 		}
-		if !isEmpty {
+		if !isEmpty || !isAllowed() {
 			decision.State = indexpb.BucketMarker_OPEN
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
 )
 
 // configurationTimeout bounds a change that visits every range of a bucket.
@@ -33,6 +34,9 @@ func (s *Store) ConfigureBucket(ctx context.Context, bucketID uint64, modify fun
 	if err != nil {
 		return err
 	}
+	if err := s.cancelBucketDeletion(ctx, bucketID); err != nil {
+		return err
+	}
 	return s.ApplyConfiguration(ctx, bucket)
 }
 
@@ -54,6 +58,18 @@ func (s *Store) ApplyConfiguration(ctx context.Context, bucket *clusterpb.Bucket
 		return fmt.Errorf("record configuration version %d as applied: %w", bucket.ConfigurationVersion, err)
 	}
 	return nil
+}
+
+// cancelBucketDeletion makes a running DeleteBucketIf check the configuration again, or returns ErrNoSuchBucket.
+func (s *Store) cancelBucketDeletion(ctx context.Context, bucketID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, configurationTimeout)
+	defer cancel()
+	err := s.scanIndex(ctx, bucketID, func(ctx context.Context) error { return s.config.Index.CancelBucketDeletion(ctx, bucketID) })
+	if err == nil || errors.Is(err, ErrNoSuchBucket) {
+		return err
+	}
+	// The configuration has changed, so err must not become a refusal.
+	return fmt.Errorf("%w: cancel deletion of bucket %d: %s", index.ErrOutcomeUnknown, bucketID, err.Error())
 }
 
 // ApplyPendingConfigurations completes the changes whose requests have failed, because no lifecycle rule of such a

@@ -96,9 +96,15 @@ func NewStore(config Config) *Store {
 
 // DeleteBucket deletes an empty bucket in the index and then in control. Incomplete uploads are dropped.
 func (s *Store) DeleteBucket(ctx context.Context, bucketID uint64) error {
+	return s.DeleteBucketIf(ctx, bucketID, nil)
+}
+
+// DeleteBucketIf is DeleteBucket unless checkConfiguration, which may be nil, returns an error. If that function reads
+// a refreshed map, no ConfigureBucket succeeds between its last call and the deletion.
+func (s *Store) DeleteBucketIf(ctx context.Context, bucketID uint64, checkConfiguration func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*stepTimeout)
 	defer cancel()
-	released, err := s.config.Index.DeleteBucket(ctx, bucketID)
+	released, err := s.config.Index.DeleteBucketIf(ctx, bucketID, checkConfiguration)
 	if err != nil {
 		return translateError(err)
 	}

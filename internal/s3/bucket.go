@@ -110,15 +110,29 @@ func (r *request) deleteBucket() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
-	if isScoped(r.accessKey) && (r.isBucketVersioned() || len(r.bucket.LifecycleRules) > 0) {
-		return errAccessDenied.withMessage("A key with scopes cannot delete a bucket that has versioning or lifecycle rules.")
+	if err := r.checkScopedBucketDeletion(); err != nil {
+		return err
 	}
-	err := r.store.DeleteBucket(r.ctx, r.bucket.Id)
+	err := r.store.DeleteBucketIf(r.ctx, r.bucket.Id, r.checkScopedBucketDeletion)
 	r.logDeletion("", err)
 	if err != nil {
 		return err
 	}
 	return r.writeEmpty(http.StatusNoContent)
+}
+
+// checkScopedBucketDeletion keeps a key with scopes from removing, with the bucket, settings that it cannot change.
+func (r *request) checkScopedBucketDeletion() error {
+	if !isScoped(r.accessKey) {
+		return nil
+	}
+	if err := r.refreshMap(); err != nil {
+		return err
+	}
+	if bucket := r.clusterMap.Buckets[r.bucket.Id]; bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF || len(bucket.GetLifecycleRules()) > 0 {
+		return errAccessDenied.withMessage("A key with scopes cannot delete a bucket that has versioning or lifecycle rules.")
+	}
+	return nil
 }
 
 // getBucketLocation answers from the cached map: clients send it before object requests, which
