@@ -20,6 +20,8 @@ const (
 	// pollDelayPerRow lengthens the poll interval, which bounds the rows per second that control sends.
 	pollDelayPerRow = 5 * time.Millisecond
 	maxRetryDelay   = 2 * time.Minute
+	// secondPassDelay lets the reports of damage that the first pass has repaired arrive before the second starts.
+	secondPassDelay = 4 * time.Second
 )
 
 // dispatcher runs the tasks of the groups that the node maintains, lowest margin first. Only the
@@ -46,6 +48,8 @@ type failure struct {
 	count     int
 	retryTime time.Time
 	online    erasure.SlotSet // A change of the online slots ends the delay.
+	// isSecondPass means that the next task repeats a slot after errDamageReported, which did not raise count.
+	isSecondPass bool
 }
 
 type taskResult struct {
@@ -163,9 +167,13 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 	if result.row.Revision > listed.Revision {
 		d.rows[extentID] = result.row
 	}
+	if previous := d.failures[extentID]; errors.Is(result.err, errDamageReported) && !previous.isSecondPass {
+		d.failures[extentID] = failure{count: previous.count, retryTime: time.Now().Add(secondPassDelay), online: finished.online, isSecondPass: true}
+		return
+	}
 	if result.err != nil {
 		count := d.failures[extentID].count + 1
-		d.failures[extentID] = failure{count, time.Now().Add(min(time.Second<<min(count-1, 10), maxRetryDelay)), finished.online}
+		d.failures[extentID] = failure{count: count, retryTime: time.Now().Add(min(time.Second<<min(count-1, 10), maxRetryDelay)), online: finished.online}
 		if errors.Is(result.err, errDamageReported) {
 			return
 		}
