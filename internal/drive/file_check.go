@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -72,9 +73,9 @@ func (w *fileWriter) discardFile(cause error) error {
 	return fmt.Errorf("%w: the file was deleted or modified: %s", ErrAbsent, cause.Error())
 }
 
-// readBack reads the blocks of a repair on a drive that has had a read error. A write remaps a bad sector, so
+// readBack reads the blocks of a repair on a drive that has had a read error or a corrupt block. A write remaps a bad sector, so
 // another error fails the drive. Repair would otherwise count shards that cannot be read.
-func (w *fileWriter) readBack(isRepair bool, firstBlock, endBlock uint32) error {
+func (w *fileWriter) readBack(isRepair bool, firstBlock, endBlock uint32, written [][]byte) error {
 	if !isRepair || !w.drive.hasReadError.Load() {
 		return nil
 	}
@@ -84,6 +85,10 @@ func (w *fileWriter) readBack(isRepair bool, firstBlock, endBlock uint32) error 
 	}
 	blocks := buffer.Get(int(endBlock-firstBlock) * BlockSize)
 	defer blocks.Release()
-	_, err = file.ReadAt(blocks.Bytes, int64(firstBlock)*BlockSize)
+	byteCount, err := file.ReadAt(blocks.Bytes, int64(firstBlock)*BlockSize)
+	// A short read shows a truncated file, which is no fault of the drive.
+	if err == nil && !bytes.HasPrefix(bytes.Join(written, nil), blocks.Bytes[:byteCount]) {
+		err = fmt.Errorf("blocks %d to %d of %s differ from those that were just written", firstBlock, endBlock-1, w.key.path())
+	}
 	return errors.Join(err, file.Close())
 }

@@ -201,7 +201,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		if err := w.file.WriteAt(parts, int64(firstBlock)*BlockSize); err != nil {
 			return err
 		}
-		if err := w.readBack(isRepair, firstBlock, nextBlock); err != nil {
+		if err := w.readBack(isRepair, firstBlock, nextBlock, parts); err != nil {
 			return err
 		}
 		parts = parts[:0]

@@ -41,6 +41,7 @@ func (d *drive) read(ctx context.Context, class Class, key fileKey, firstBlock, 
 		return nil, nil, err
 	}
 	if slices.Contains(states, BlockCorrupt) {
+		d.hasReadError.Store(true)
 		d.metrics.corruptReads.Inc()
 		d.logger.Warn("shard file has a corrupt block", "file", key.path(), "error", states.Err(firstBlock))
 	}
