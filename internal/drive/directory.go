@@ -62,6 +62,8 @@ func (c *directory) startCheck() <-chan struct{} {
 			_ = current.fail(fmt.Errorf("%w: no I/O has completed for %v", errStalled, failedStallCount*CheckInterval))
 		} else if modificationStallCount > failedStallCount {
 			_ = current.fail(fmt.Errorf("%w: a write has not completed for %v", errStalled, failedStallCount*CheckInterval))
+		} else if current.readStall.countCheck() >= failedStallCount {
+			_ = current.fail(fmt.Errorf("%w: a read has not completed for %v", errStalled, failedStallCount*CheckInterval))
 		}
 	}
 	if current == nil && c.failure == nil && c.runningCheck != nil {

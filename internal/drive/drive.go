@@ -34,6 +34,7 @@ type drive struct {
 	scheduler *scheduler
 
 	superblockStall stallCounter
+	readStall       readStallCounter
 	hasReadError    atomic.Bool
 	hasWriteError   atomic.Bool
 

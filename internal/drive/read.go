@@ -24,6 +24,7 @@ func (d *drive) read(ctx context.Context, class Class, key fileKey, firstBlock, 
 		return nil, nil, err
 	}
 	defer d.scheduler.release(grant)
+	defer d.readStall.finishRead(d.readStall.startRead())
 	d.metrics.readBytes[class].Add(float64(byteCount))
 
 	blocks := buffer.Get(byteCount)

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 )
 
@@ -35,6 +36,39 @@ func (d *drive) countModificationStall() int {
 		checkCount = max(checkCount, writer.stall.countCheck())
 	}
 	return checkCount
+}
+
+// readStallCounter is a stallCounter for concurrent reads, which can hang while writes complete. A check starts a
+// new generation of reads once all of the previous generation have ended.
+type readStallCounter struct {
+	mutex         sync.Mutex
+	generation    int // The index in runningCounts of the reads that start now.
+	runningCounts [2]int
+	checkCount    int
+}
+
+func (c *readStallCounter) startRead() (generation int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCounts[c.generation]++
+	return c.generation
+}
+
+func (c *readStallCounter) finishRead(generation int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCounts[generation]--
+}
+
+// countCheck returns a lower bound of the checks that the oldest running read has outlasted.
+func (c *readStallCounter) countCheck() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.checkCount++
+	if previous := 1 - c.generation; c.runningCounts[previous] == 0 {
+		c.generation, c.checkCount = previous, 0
+	}
+	return c.checkCount
 }
 
 // canReopen reports whether this process may open a quiescent drive again. After a stall, all its I/O must
