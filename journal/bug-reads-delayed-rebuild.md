@@ -24,3 +24,4 @@ The slot gets one more pass after 4 s. Only if that is reported too does it coun
 ## Cost
 
 Each such slot takes 4 s and one read of its file more than without GETs.
+The reproduction now takes 119 s, at a steady 13 s per slot, against 68 s on 0.3.0 (one run each, on a loaded machine).
