@@ -10,16 +10,16 @@ A client that sends 3 MB at 500 KB/s before it reads gets a broken pipe instead 
 
 ## Cause
 
-A closing connection discards input for 2 s, whatever the progress of the client.
+A closing connection discarded input for 2 s, whatever the progress of the client.
 
 ## Fix
 
-Open, and not attempted. Discarding for longer must not let refused connections exceed the limit that refused them.
+The 2 s are renewed while the client sends at the minimum rate, up to 16 MiB. The connection still counts against its limit. It is not renewed during a shutdown, while more than half of the 256 slots for refusals are in use, or if it holds an admitted slot of a full server. In those cases, and with a larger body, the client is still reset.
 
 ## Test
 
-`TestScript/refused_slow_upload_gets_reset`, which is expected to fail.
+`TestRefusedUploadIsDiscardedWhileItProgresses`.
 
 ## Cost
 
-None yet.
+A refused upload can hold its connection for as long as an accepted one of 16 MiB.

@@ -22,9 +22,11 @@ const (
 	readBufferBytes = 6 << 10
 	// maxDrainBytes is the largest unread body that is discarded in order to keep its connection.
 	maxDrainBytes = 1 << 20
-	// lingerTimeout is how long a closing connection discards input. Closing a socket with unread
+	// lingerTimeout is how long a closing connection discards input at least. Closing a socket with unread
 	// input resets the connection, which can destroy the response before the client reads it.
 	lingerTimeout = 2 * time.Second
+	// maxLingerBytes is the discarded input after which lingerTimeout is not renewed.
+	maxLingerBytes = 16 << 20
 	// refusedHeadTimeout replaces Options.HeadTimeout above the connection limit, where other connections wait for their turn.
 	refusedHeadTimeout = 2 * time.Second
 	// maxUnsentBytes bounds the kernel memory of a connection with a slow reader.
@@ -34,7 +36,7 @@ const (
 // connection serves the requests of one client socket in sequence.
 type connection struct {
 	options   *Options
-	serverCtx context.Context
+	server    *Server
 	socket    net.Conn
 	isRefused bool
 	// isIdle is cleared by whoever acts first: a request that starts, or a shutdown that closes the socket.
@@ -54,7 +56,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, socket net.Conn, isRefused bool) *connection {
-	return &connection{options: &server.options, serverCtx: server.ctx, socket: socket, isRefused: isRefused}
+	return &connection{options: &server.options, server: server, socket: socket, isRefused: isRefused}
 }
 
 func (c *connection) closeWhenIdle() {
@@ -68,7 +70,7 @@ func (c *connection) serve() {
 	defer c.socket.Close()
 	defer c.recoverHandlerPanic()
 	// A context for each connection keeps the children of request contexts off one shared mutex.
-	ctx, cancel := context.WithCancel(c.serverCtx)
+	ctx, cancel := context.WithCancel(c.server.ctx)
 	defer cancel()
 	c.emptyRequest = (&http.Request{URL: &c.url, Header: make(http.Header, 16), RemoteAddr: c.socket.RemoteAddr().String()}).WithContext(ctx)
 	c.response = response{connection: c, header: make(http.Header, 16)}
@@ -183,13 +185,22 @@ func (c *connection) refuse(refusal *Refusal) {
 	}
 }
 
-// linger signals the end of the output, and discards input until the client closes.
+// linger signals the end of the output, and discards input until the client closes. Some clients read only after they have
+// sent the whole body, so lingerTimeout is renewed while the input has the minimum rate and the server can spare the connection.
 func (c *connection) linger() {
 	halfCloser, canHalfClose := c.stream.conn.(interface{ CloseWrite() error })
 	if !canHalfClose || halfCloser.CloseWrite() != nil {
 		return
 	}
-	c.stream.limitReadTime(lingerTimeout)
-	// Any outcome ends the connection.
-	_, _ = io.Copy(io.Discard, &c.stream)
+	for discardedBytes := int64(0); ; {
+		c.stream.limitReadTime(lingerTimeout)
+		byteCount, err := io.Copy(io.Discard, &c.stream)
+		discardedBytes += byteCount
+		if !errors.Is(err, os.ErrDeadlineExceeded) || discardedBytes > maxLingerBytes {
+			return
+		}
+		if c.stream.computeTransferTime(int(byteCount)) < lingerTimeout || c.server.needsSlot(c) {
+			return
+		}
+	}
 }

@@ -159,6 +159,13 @@ func (s *Server) startConnection(socket net.Conn) {
 	}()
 }
 
+// needsSlot reports whether keeping c open could refuse or delay another client, or delay a shutdown.
+func (s *Server) needsSlot(c *connection) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isStopping || s.refusingCount > maxRefusingConnections/2 || !c.isRefused && len(s.connections) >= s.options.MaxConnections
+}
+
 func (s *Server) removeConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -33,7 +33,6 @@ var scripts = []struct {
 	knownissue.Issue
 }{
 	{name: "delete_objects_refuses_listed_key", Issue: knownissue.Issue{Symptom: `VIOLATION: DeleteObjects got 400`}},
-	{name: "refused_slow_upload_gets_reset", Issue: knownissue.Issue{Symptom: `VIOLATION: .*(BrokenPipe|ConnectionReset)Error`, IsIntermittent: true}},
 }
 
 func TestScript(t *testing.T) {
