@@ -1,6 +1,7 @@
 package correctness
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,4 +61,21 @@ func newFixtureWithSeparateIndex(t *testing.T) *fixture {
 	controlRoles := []config.Role{config.RoleControl, config.RoleStorage}
 	indexRoles := []config.Role{config.RoleIndex}
 	return newFixtureWithRoles(t, []config.Role{config.RoleGateway}, controlRoles, controlRoles, controlRoles, indexRoles, indexRoles, indexRoles)
+}
+
+func TestStoreWithoutAMapReceivesNoRangeInAnOutageOfControl(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithSeparateIndex(t)
+		time.Sleep(maxLostWrites)
+		leaderIndex, _ := f.findLeader(node.IndexStoreDirectory)
+		followers := slices.DeleteFunc(f.listReplicaHolders(node.IndexStoreDirectory), func(nodeIndex int) bool { return nodeIndex == leaderIndex })
+		f.Kill(f.listReplicaHolders(node.ControlStoreDirectory)[:5]...)
+		f.Kill(followers[0])
+		f.Start(followers[0])
+		time.Sleep(time.Minute)
+		if actualIndex, _ := f.findLeader(node.IndexStoreDirectory); actualIndex != leaderIndex {
+			t.Errorf("node %d leads, expected node %d; node %d has restarted", actualIndex, leaderIndex, followers[0])
+		}
+	})
 }

@@ -11,9 +11,10 @@ import (
 const archiveHandoffTicks = 5
 
 // cannotArchive reports whether this store's change log stops once its extent is sealed. Stores of release 0.3.0
-// do not report that.
+// do not report that. A store without a map knows no cluster version, and has no extent at all.
 func (s *Server) cannotArchive() bool {
-	return s.config.Observer != nil && !s.config.Observer.CanArchive() && s.config.Source.Map().Supports(release.Release040)
+	m := s.config.Source.Map()
+	return s.config.Observer != nil && !s.config.Observer.CanArchive() && (m.Version == 0 || m.Supports(release.Release040))
 }
 
 // handOffUnarchivableRanges runs at every tick. A store that cannot archive gives its ranges to voters that can.
