@@ -44,6 +44,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
 		s.countRequest(ctx, shares)
 	}
+	defer s.admitDeletions(ctx, request.Mutations, shares, response)()
 	startTime := time.Now()
 	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -89,7 +90,8 @@ type Server struct {
 	size      sizeMeasurement
 	lastSplit atomic.Pointer[recentSplit]
 
-	imbalancedTickCount   int     // Belongs to the maintenance goroutine.
+	imbalancedTickCount   int // Belongs to the maintenance goroutine.
+	pendingDeletions      *semaphore.Weighted
 	unarchivableTickCount int     // Belongs to the maintenance goroutine.
 	cellImbalanceSum      float64 // Belongs to the task that balances cells.
 
@@ -115,6 +117,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
 	s.requests.lastTimes = make(map[uint32]time.Time)
+	s.pendingDeletions = semaphore.NewWeighted(maxPendingDeletions)
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,

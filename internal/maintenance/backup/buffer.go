@@ -86,7 +86,11 @@ func (t *tracker) dropBatchesLocked(g *group, count int) {
 }
 
 func (t *tracker) dropArchivedBatchesLocked(g *group) {
-	t.dropBatchesLocked(g, g.countBatchesUpTo(g.coverage.Complete))
+	archivedCount := g.countBatchesUpTo(g.coverage.Complete)
+	t.dropBatchesLocked(g, archivedCount)
+	if archivedCount > 0 && !t.hasBacklogLocked() {
+		t.backlogStartTime = time.Time{}
+	}
 }
 
 func (g *group) countBatchesUpTo(position *backuppb.Position) int {

@@ -61,7 +61,11 @@ func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint6
 		return replication.Record{}
 	}
 	batch.Changes = bytes.Clone(*encoded)
-	return s.addBatch(descriptor, index, batch)
+	record := s.addBatch(descriptor, index, batch)
+	if s.hasRecentBacklog() {
+		timing.Notify(s.flushRequests)
+	}
+	return record
 }
 
 // ObserveCreation implements replication.ChangeObserver. The first snapshots of the group carry its buffer.

@@ -71,6 +71,8 @@ type trackerState struct {
 	groups        map[uint64]*group
 	bufferedBytes int
 	lastRecordID  uint64
+	// backlogStartTime is zero once the log has taken the backlog. An eviction does not reset it.
+	backlogStartTime time.Time
 	// writes has what the store lacks, apart from the notes of the groups.
 	writes replication.ObserverRows
 }
