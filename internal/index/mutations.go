@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -17,6 +19,8 @@ type Conditions struct {
 	IfMatch *indexpb.ETag
 	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
 	IfVersion *indexpb.ObjectVersion
+	// NeedsStoredTime makes a mutation that writes an object read its modification time if an attempt had no response.
+	NeedsStoredTime bool
 
 	// The remaining conditions apply to a mutation that writes an object, and are ignored before release.Release040.
 
@@ -54,12 +58,31 @@ type Released = []*clusterpb.ExtentBytes
 // those of the key's other versions. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
 func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)})
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)}, conditions.NeedsStoredTime)
 }
 
-func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (Released, error) {
+func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation, needsStoredTime bool) (Released, error) {
 	result, err := c.commitObject(ctx, key, epoch, object, mutation)
+	if err == nil && needsStoredTime && mutation.Ambiguous {
+		err = c.readStoredTime(ctx, key, object)
+	}
 	return result.GetReleased(), err
+}
+
+// readStoredTime updates the ModifiedMs of a committed object, unless it has been replaced or deleted since.
+func (c *Client) readStoredTime(ctx context.Context, key Key, object *indexpb.Object) error {
+	stored, err := c.GetVersion(ctx, key, object.Selector())
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrBucketDeleted) {
+		return nil
+	}
+	if err != nil {
+		// Wrapping err would let it match a value that promises that the mutation had no effect.
+		return fmt.Errorf("%w: read the stored modification time: %s", ErrOutcomeUnknown, err.Error())
+	}
+	if stored.Version().EqualVT(object.Version()) {
+		object.ModifiedMs = stored.ModifiedMs
+	}
+	return nil
 }
 
 // commitObject commits a mutation whose row is object. If the range's leader or time floor raises the
@@ -96,7 +119,7 @@ func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions C
 func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
 	arguments := c.buildArguments(conditions)
 	arguments.VersionId = versionID
-	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments})
+	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments}, conditions.NeedsStoredTime)
 	return err
 }
 
@@ -129,7 +152,7 @@ func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uplo
 	arguments := c.buildArguments(conditions)
 	arguments.UploadId = uploadID
 	arguments.Parts = parts
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments})
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments}, conditions.NeedsStoredTime)
 }
 
 // AbortUpload removes an upload and its parts. It fails with ErrNoSuchUpload.

@@ -68,7 +68,7 @@ func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expir
 		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
 	}
 	if marker != nil {
-		return c.writeObject(ctx, key, epoch, marker, mutation)
+		return c.writeObject(ctx, key, epoch, marker, mutation, false)
 	}
 	return c.mutate(ctx, key, epoch, mutation)
 }

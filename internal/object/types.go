@@ -95,6 +95,8 @@ type Content struct {
 	// ExpectsVersionID, if not nil, makes Put fail with ErrVersioningChanged unless it tells whether the object gets
 	// that ID. It is ignored before release.Release040.
 	ExpectsVersionID *bool
+	// NeedsStoredTime means that the caller of Put reports Info.Modified, which can otherwise be too early after a repeated commit.
+	NeedsStoredTime bool
 	// isPart means that the locators will share a row with those of other parts.
 	isPart bool
 }

@@ -14,6 +14,7 @@ import (
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
 	indexConditions := conditions.toIndex()
 	indexConditions.ExpectsVersionID = content.ExpectsVersionID
+	indexConditions.NeedsStoredTime = content.NeedsStoredTime
 	var row *indexpb.Object
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
@@ -44,6 +45,8 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 // replaced, or if conditions, which held for object, no longer hold. It keeps the tags. In a versioned
 // bucket it returns ErrBucketVersioned, and the caller writes a new version.
 func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (Info, error) {
+	indexConditions := conditions.toIndex()
+	indexConditions.NeedsStoredTime = true
 	row := object.row.CloneVT()
 	row.Locators = nil
 	row.MetadataVersionId = rand.Uint64()
@@ -55,7 +58,7 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
-		err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, conditions.toIndex())
+		err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, indexConditions)
 		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
 			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
 		}

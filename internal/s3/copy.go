@@ -212,7 +212,10 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	if body.hash != nil {
 		body.source = io.TeeReader(reader, body.hash)
 	}
-	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length, VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID)})
+	return write(object.Content{
+		Client: r.identifyClient(), Body: body, Size: selected.length,
+		VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID), NeedsStoredTime: true,
+	})
 }
 
 // copyBody is an object.Body of bytes that were verified when they were read from storage.
