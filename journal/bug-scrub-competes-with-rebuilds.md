@@ -14,15 +14,16 @@ A drive's scheduler ranks only the operations at that drive. Nothing made scrubb
 
 ## Fix
 
-While any group rebuilds a slot, a scrub that is merely due waits, for at most half a period. Requested scrubs do not wait. The
-full-size run was not repeated, so it is unknown whether the backlog now shrinks.
+While any group rebuilds a slot during a site outage, a scrub that is merely due waits, for at most half a period. Requested scrubs do not wait. The
+full-size run was not repeated, so it is unknown whether the backlog now shrinks. At first every rebuild delayed scrubs, so that one
+failed drive made the whole cluster exceed `scrub_period`.
 
 A rebuild during a site outage also cancels the running moves that only balance drives. Control starts no move until the outage ends.
 
 ## Test
 
-`TestRebuildDelaysVerificationByHalfPeriod` and `TestRebuildDuringOutageCancelsOnlyBalancingMoves`.
+`TestRebuildDuringOutageDelaysVerificationByHalfPeriod`, `TestRebuildWithoutOutageDoesNotDelayVerification` and `TestRebuildDuringOutageCancelsOnlyBalancingMoves`.
 
 ## Cost
 
-A cluster that is always rebuilding scrubs once per one and a half periods. A cancelled move loses its copies.
+During an outage with rebuilds, extents without shards in the absent site wait as long as those with them. A cancelled move loses its copies.

@@ -50,8 +50,12 @@ func (m *Map) FindUnavailableSites() [SiteCount]bool {
 	return unavailable
 }
 
-// IsAnyGroupRebuilding covers the cluster, because the rebuild of one drive reads from the drives of many groups.
-func (m *Map) IsAnyGroupRebuilding() bool {
+// HasUrgentRebuild reports whether any group rebuilds a slot while a site is unavailable. It covers the cluster,
+// because the rebuild of one drive reads from the drives of many groups.
+func (m *Map) HasUrgentRebuild() bool {
+	if m.FindUnavailableSites() == [SiteCount]bool{} {
+		return false
+	}
 	for _, group := range m.Groups {
 		if !group.RebuildingSlots().IsEmpty() {
 			return true

@@ -32,7 +32,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	moveCount := 0
 	unavailableSites := o.Map.FindUnavailableSites()
 	hasOutage := slices.Contains(unavailableSites[:], true)
-	hasUrgentRebuild := hasOutage && o.Map.IsAnyGroupRebuilding()
+	hasUrgentRebuild := o.Map.HasUrgentRebuild()
 	for _, group := range o.Map.Groups {
 		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {

@@ -365,15 +365,36 @@ func TestDamageInSlotUnderRebuildIsReported(t *testing.T) {
 	})
 }
 
-func TestRebuildDelaysVerificationByHalfPeriod(t *testing.T) {
+func (f *fixture) markGroupRebuilding() {
+	group := f.Source.Map().Groups[1].CloneVT()
+	group.SetRebuildingSlots(erasure.SlotSetOf(7))
+	f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+}
+
+func TestRebuildWithoutOutageDoesNotDelayVerification(t *testing.T) {
 	runWithExtent(t, func(t *testing.T, f *fixture) {
-		group := f.Source.Map().Groups[1].CloneVT()
-		group.SetRebuildingSlots(erasure.SlotSetOf(7))
-		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		f.markGroupRebuilding()
+		f.startScrubber()
+		time.Sleep(scrubPeriod + 2*time.Minute)
+		f.requireState(true)
+	})
+}
+
+func TestRebuildDuringOutageDelaysVerificationByHalfPeriod(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		var offlineSlots []int
+		for slot := range f.Nodes {
+			if erasure.SlotSite(slot) == 0 {
+				offlineSlots = append(offlineSlots, slot)
+				f.table.ReportDamage(f.extentID, erasure.SlotSetOf(slot)) // The scrub does not wait for a missing slot.
+				f.setNodeDown(slot, true)
+			}
+		}
+		f.markGroupRebuilding()
 		f.startScrubber()
 		time.Sleep(scrubPeriod*3/2 - time.Minute)
-		f.requireState(false)
+		f.requireState(false, offlineSlots...)
 		time.Sleep(3 * time.Minute)
-		f.requireState(true)
+		f.requireState(true, offlineSlots...)
 	})
 }

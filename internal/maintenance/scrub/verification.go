@@ -72,7 +72,7 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 }
 
 // verifyExtent verifies an extent and records the result. The scrub is finished once every slot on an online drive
-// was read. It waits for offline drives and for rebuilds, but only for half a period and not at an operator's request:
+// was read. It waits for offline drives and for urgent rebuilds, but only for half a period and not at an operator's request:
 // they must not keep the other drives from being scrubbed.
 //
 // Missing slots are read up to their first invalid block, because a running rebuild may already have passed it.
@@ -80,7 +80,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	startMs, verifiedMs, requestedMs := s.config.Now().UnixMilli(), cluster.FindVerifiedMs(row), clusterMap.Header.ScrubRequestedMs
 	complete, online := findCompleteSlots(row), findOnlineSlots(clusterMap, row)
 	isOverdue := startMs-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs || verifiedMs > startMs
-	if !isOverdue && (!complete.Subtract(online).IsEmpty() || clusterMap.IsAnyGroupRebuilding()) {
+	if !isOverdue && (!complete.Subtract(online).IsEmpty() || clusterMap.HasUrgentRebuild()) {
 		return nil
 	}
 	result := s.verifySlots(ctx, row, online)
