@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -25,8 +27,10 @@ var (
 // because drives open only after control has a leader. It never writes.
 type recoveryAccess struct {
 	directories []drivefs.FS
-	// listedDrives maps the ID of each drive that an inventory has reported to its drivefs.FS.
+	// listedDrives maps the ID of each drive whose superblock was read to its drivefs.FS.
 	listedDrives sync.Map
+	// probes has the directory indexes as keys, so that a hung drive blocks one thread.
+	probes singleflight.Group
 }
 
 // ServeRecoveryAccess registers the methods that a metadata recovery needs.
@@ -43,12 +47,48 @@ func checkRecoveryExtent(extentID uint64) error {
 	return nil
 }
 
+// findDirectory returns that of driveID, or nil. It probes the directories concurrently, because another drive may hang.
+func (a *recoveryAccess) findDirectory(ctx context.Context, driveID uint64) drivefs.FS {
+	if filesystem, isListed := a.listedDrives.Load(driveID); isListed {
+		return filesystem.(drivefs.FS)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var waiters sync.WaitGroup
+	for index, filesystem := range a.directories {
+		result := a.probes.DoChan(strconv.Itoa(index), func() (any, error) {
+			loaded, _, err := loadSuperblock(filesystem)
+			if err == nil {
+				a.listedDrives.Store(loaded.driveID, filesystem)
+			}
+			return nil, err
+		})
+		waiters.Go(func() {
+			select {
+			case <-result:
+				if _, isListed := a.listedDrives.Load(driveID); isListed {
+					cancel()
+				}
+			case <-ctx.Done():
+			}
+		})
+	}
+	waiters.Wait()
+	listed, _ := a.listedDrives.Load(driveID)
+	filesystem, _ := listed.(drivefs.FS)
+	return filesystem
+}
+
 // listInventory omits the drives that fail. The erasure code makes up for them.
-func (a *recoveryAccess) listInventory(_ context.Context, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
+func (a *recoveryAccess) listInventory(ctx context.Context, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
 	inventory := &drivepb.Inventory{}
 	directories := a.directories
-	if filesystem, isListed := a.listedDrives.Load(request.DriveId); isListed {
-		directories = []drivefs.FS{filesystem.(drivefs.FS)}
+	if request.DriveId != 0 {
+		filesystem := a.findDirectory(ctx, request.DriveId)
+		if filesystem == nil {
+			return inventory, nil
+		}
+		directories = []drivefs.FS{filesystem}
 	}
 	for _, filesystem := range directories {
 		loaded, _, err := loadSuperblock(filesystem)
@@ -101,14 +141,11 @@ func (a *recoveryAccess) readBlocks(ctx context.Context, request *drivepb.ShardR
 	if err := checkBlockRange(request.FirstBlock, int(request.BlockCount)); err != nil {
 		return nil, rpc.Payload{}, err
 	}
-	if _, isListed := a.listedDrives.Load(request.DriveId); !isListed {
-		_, _ = a.listInventory(ctx, &drivepb.InventoryRequest{}) // It never fails.
-	}
-	filesystem, isListed := a.listedDrives.Load(request.DriveId)
-	if !isListed {
+	filesystem := a.findDirectory(ctx, request.DriveId)
+	if filesystem == nil {
 		return nil, rpc.Payload{}, fmt.Errorf("%w: node has no drive %016x", ErrUnavailable, request.DriveId)
 	}
-	file, err := filesystem.(drivefs.FS).Open(ShardFilePath(request.ExtentId, int(request.Slot)), drivefs.ModeRead)
+	file, err := filesystem.Open(ShardFilePath(request.ExtentId, int(request.Slot)), drivefs.ModeRead)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &rpc.Empty{}, rpc.Payload{}, nil
 	}
