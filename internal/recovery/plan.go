@@ -205,6 +205,16 @@ func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.B
 	return 0, nil
 }
 
+// removeAbandonedWitness removes one from base, if it has any, so that the store of that witness can restore the group.
+func (s surveys) removeAbandonedWitness(base *recoverypb.Base) {
+	index := slices.IndexFunc(base.WitnessNodeIds, func(nodeID uint32) bool {
+		return slices.ContainsFunc(s.listReplicas(nodeID, base.Span), (*recoverypb.Survivor).GetIsAbandoned)
+	})
+	if index >= 0 {
+		base.WitnessNodeIds = slices.Delete(base.WitnessNodeIds, index, index+1)
+	}
+}
+
 // planRestorations spreads bases by size over the voters of their cells, and returns each node's request without the
 // fields that all have in common. votersByCell has control's voters as cell 0.
 func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
@@ -212,6 +222,10 @@ func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint
 	chunkCounts := map[uint32]int{}
 	for _, base := range bases {
 		cellID, builderIDs := s.chooseCell(votersByCell, base, bases)
+		if len(builderIDs) == 0 && base.IgnoresLog {
+			s.removeAbandonedWitness(base)
+			cellID, builderIDs = s.chooseCell(votersByCell, base, bases)
+		}
 		if len(builderIDs) == 0 {
 			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
 		}

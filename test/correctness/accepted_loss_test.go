@@ -1,6 +1,7 @@
 package correctness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -264,6 +265,27 @@ func TestAcceptedLossKeepsTheUnappliedEntriesOfTheCopies(t *testing.T) {
 		f.Start(f.ListNodes()...)
 		time.Sleep(maxLostWrites)
 		f.acceptDataLoss(f.ListNodes()...)
+		f.requireKeys(0, keys, nil)
+	})
+}
+
+// The sources of a restoration are the replicas with the lowest node IDs, and only an abandoned replica can be replaced.
+func TestAcceptedLossOfTwoVotersFindsAStoreToRestoreOn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		f.Kill(f.ListSite(2)...)
+		time.Sleep(maxLostWrites)
+		voters := slices.Concat(f.ListSite(0), f.ListSite(1))
+		slices.SortFunc(voters, func(a, b int) int { return cmp.Compare(f.ListNodeIDs(a)[0], f.ListNodeIDs(b)[0]) })
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		_, err := client.AcceptDataLoss(ctx, f.listNodeNames(voters[:2]...), f.listNodeNames(f.ListSite(2)...)...)
+		requireNoError(t, err)
 		f.requireKeys(0, keys, nil)
 	})
 }
