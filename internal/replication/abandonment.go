@@ -14,6 +14,12 @@ const abandonmentReason = "an operator has accepted a loss of data"
 
 func (r *replica) isAbandoned() bool { return r.contradiction == abandonmentReason }
 
+// isStoreAbandoned reports whether the store has an abandoned replica, and all its others are abandoned or retiring.
+func (h *Host) isStoreAbandoned() bool {
+	canServe := func(r *replica) bool { return r.retirement == nil && !r.isAbandoned() }
+	return slices.ContainsFunc(h.replicaTable.ordered, (*replica).isAbandoned) && !slices.ContainsFunc(h.replicaTable.ordered, canServe)
+}
+
 // AbandonReplicas permanently stops the replicas that matches selects. Their rows can then be the base of a new
 // incarnation, also if they were contradicted or rolled back.
 func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {

@@ -171,6 +171,8 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 func (h *Host) evaluateEvidence() {
 	e := &h.evidence
 	switch {
+	case e.state.IsRolledBack && h.isStoreAbandoned(): // After a restart, the witnesses report the accepted rollback again.
+		e.forgetRollback()
 	case e.pendingFailure != nil:
 		h.recordConfirmations()
 		if e.state.LastServingRunNumber == e.runNumber {

@@ -289,3 +289,35 @@ func TestAcceptedLossOfTwoVotersFindsAStoreToRestoreOn(t *testing.T) {
 		f.requireKeys(0, keys, nil)
 	})
 }
+
+// After the restart, the witnesses report the rollback again.
+func TestRecoveryCompletesAnAcceptedLossAfterARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		hook := &stepHook{text: "control has lost its quorum", onStep: cancel}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Log: hook})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		client := f.NewRecoveryClient()
+		_, err := client.AcceptDataLoss(ctx, f.listNodeNames(f.ListNodes()...))
+		client.Close()
+		if err == nil {
+			t.Fatal("the command was not interrupted")
+		}
+		f.Crash(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		time.Sleep(3 * time.Second)
+		_, err = f.recoverMetadata()
+		requireNoError(t, err)
+		f.requireKeys(0, keys, nil)
+	})
+}
