@@ -171,8 +171,12 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 }
 
 func printRecovery(output io.Writer, report recoveryReport) {
-	if !report.IsHeld {
+	if report.ReopenedGroupCount > 0 {
+		fmt.Fprintf(output, "%d placement groups that an unfinished recovery had fenced accept writes again.\n", report.ReopenedGroupCount)
+	} else if !report.IsHeld {
 		fmt.Fprintln(output, "Control and every index range have a quorum of stores. Nothing was changed.")
+	}
+	if !report.IsHeld {
 		return
 	}
 	printRecoveryResult(output, "Control", report.Control)

@@ -174,3 +174,23 @@ func (d *drive) persistFences() error {
 	d.durableSequence, d.durableHeader = sequence, encoded[:superblockHeaderSize]
 	return nil
 }
+
+// ListUnmappedFences returns, by group ID, the highest fenced generation of the open drives if it exceeds that of the map.
+func (s *Service) ListUnmappedFences() map[uint32]uint64 {
+	clusterMap := s.config.Source.Map()
+	generations := map[uint32]uint64{}
+	for driveID := range clusterMap.Drives {
+		d, err := s.findDrive(driveID)
+		if err != nil {
+			continue
+		}
+		d.mutex.Lock()
+		for groupID, generation := range d.fences.GroupGenerations {
+			if generation > max(generations[groupID], clusterMap.Groups[groupID].GetGeneration()) {
+				generations[groupID] = generation
+			}
+		}
+		d.mutex.Unlock()
+	}
+	return generations
+}

@@ -52,6 +52,7 @@ func (c *Client) readNewestMap(ctx context.Context, archived *cluster.Map, runni
 // fenceWriters ends the appends to every extent that the lost control group has allocated. It precedes the listing of
 // the drives, which finds only the extents that have files.
 func (c *Client) fenceWriters(ctx context.Context, clusterMap *cluster.Map, running surveys) error {
+	c.reportProgress("fencing the data drives; PUTs fail until 'tristore admin recover' succeeds, even if the old voters return")
 	var fences errgroup.Group
 	fences.SetLimit(maxConcurrentFences)
 	for _, group := range clusterMap.Groups {
@@ -93,4 +94,37 @@ func (c *Client) fenceGroup(ctx context.Context, clusterMap *cluster.Map, group 
 				extent.ErrUnavailable, fenced.Count(), len(group.DriveIds), group.Id), firstErr)
 		}
 	}
+}
+
+// reopenFencedGroups raises the generations of the placement groups above the fences of a recovery that ended before
+// it replaced control, and returns the number of those groups. It keeps the fences of a control group that was recovered.
+func (c *Client) reopenFencedGroups(ctx context.Context) (int, error) {
+	fences := map[uint32]uint64{}
+	for _, survey := range c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage)) {
+		for groupID, generation := range survey.UnmappedFences {
+			fences[groupID] = max(fences[groupID], generation)
+		}
+	}
+	isReopened := map[uint32]bool{}
+	for isPending := len(fences) > 0; isPending; timing.Sleep(ctx, pollInterval) {
+		err := c.control.ChangeMap(ctx, func(clusterMap *cluster.Map) (change *clusterpb.MapUpdate, _ error) {
+			isPending = false
+			for groupID, group := range clusterMap.Groups {
+				if fences[groupID] <= group.Generation || cluster.IsSeparatedByRecovery(group.Generation, fences[groupID]) {
+					continue
+				}
+				isPending, isReopened[groupID] = true, true
+				if group.State != clusterpb.Group_FENCING { // A generation rises only when its group enters that state.
+					next := group.CloneVT()
+					next.State, next.Generation = clusterpb.Group_FENCING, fences[groupID]+1
+					change = &clusterpb.MapUpdate{Groups: append(change.GetGroups(), next)}
+				}
+			}
+			return change, ctx.Err()
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(isReopened), nil
 }

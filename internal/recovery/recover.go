@@ -55,6 +55,8 @@ type Report struct {
 	IndexPoint time.Time `json:"index_point,omitzero"`
 	// LostBucketCount counts the buckets that control lacks, although the index has their objects.
 	LostBucketCount int `json:"lost_bucket_count,omitempty"`
+	// ReopenedGroupCount counts the placement groups that an unfinished recovery of control had left fenced.
+	ReopenedGroupCount int `json:"reopened_group_count,omitempty"`
 }
 
 // IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
@@ -97,12 +99,17 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err != nil {
 		return report, fmt.Errorf("recover control: %w", err)
 	}
+	if report.Control == nil {
+		if report.ReopenedGroupCount, err = c.reopenFencedGroups(ctx); err != nil {
+			return report, fmt.Errorf("reopen the placement groups that an unfinished recovery has fenced: %w", err)
+		}
+	}
 	report.Index, err = c.recoverIndex(ctx, declared)
 	if err != nil {
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
 	clusterMap, err := c.readMap(ctx)
-	if err != nil || clusterMap.Header.RecoveryHold == "" && report == (Report{}) {
+	if err != nil || clusterMap.Header.RecoveryHold == "" && report.Control == nil && report.Index == nil {
 		return report, err
 	}
 	// An earlier call may have been interrupted before the following steps.
@@ -263,6 +270,13 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
+	if clusterMap.Supports(release.Release040) { // A refusal must precede the fence, which is durable.
+		dryRun := job
+		dryRun.isDryRun = true
+		if _, err := c.restoreSpans(ctx, dryRun); err != nil {
+			return nil, err
+		}
+	}
 	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
 	newestMap, err := c.readNewestMap(ctx, clusterMap, running)
 	if err != nil {
@@ -411,6 +425,7 @@ type restoreJob struct {
 	votersByCell map[uint32][]uint32
 	incarnation  uint64
 	epochFloor   uint64
+	isDryRun     bool
 }
 
 func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, error) {
@@ -430,7 +445,11 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	if len(holderIDs) > 0 {
 		c.reportProgress("%s replicas survive on %s", job.store, c.formatNodes(holderIDs))
 	}
-	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
+	action := "restoring"
+	if job.isDryRun {
+		action = "checking"
+	}
+	c.reportProgress("%s the %s rows on %s", action, job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
 	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))
 	storageNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *clusterpb.Node) bool { return running[member.Id] == nil })
 	awaitedDriveIDs := slices.DeleteFunc(slices.Collect(maps.Keys(job.clusterMap.Drives)), func(driveID uint64) bool {
@@ -449,6 +468,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		request.AwaitedDriveIds = awaitedDriveIDs
 		request.PlacementGroups = slices.Collect(maps.Values(job.clusterMap.Groups))
 		request.EpochFloor = job.epochFloor
+		request.IsDryRun = job.isDryRun
 		calls.Go(func() error {
 			response, err := restoreMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)
 			mutex.Lock()

@@ -152,7 +152,10 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
 	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
 	survey.ClusterVersion = uint32(s.config.GetClusterVersion())
-	survey.AwaitsCommittedMap = s.config.Drives != nil && s.config.Drives.AwaitsCommittedMap()
+	if s.config.Drives != nil {
+		survey.AwaitsCommittedMap = s.config.Drives.AwaitsCommittedMap()
+		survey.UnmappedFences = s.config.Drives.ListUnmappedFences()
+	}
 	store, host, err := s.findHost(request.Store)
 	if errors.Is(err, identity.ErrUndecided) {
 		_, statErr := s.config.FS.Stat(filepath.Join(s.config.Directory, request.Store))
@@ -291,6 +294,12 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 			r.response.RowCount++
 		})
 	}
+	if r.request.IsDryRun {
+		if err := spec.ScanRows(state.GetMapSpan(), func(_, _ []byte) {}); err != nil {
+			return err
+		}
+		return r.checkAccessKeys()
+	}
 	if err := r.host.RestoreGroup(spec); err != nil {
 		return err
 	}
@@ -309,12 +318,19 @@ func (r *restoration) finishControl(ctx context.Context, batch *replication.Batc
 			return inventory.Shards, err
 		},
 	}
+	if err := r.checkAccessKeys(); err != nil {
+		return err
+	}
 	if r.response.LostAccessKeyCount > 0 {
-		if r.request.ReplacementKey == nil {
-			return fmt.Errorf("%d access keys were saved under another root-key.json; copy that file to the running control nodes and repeat the recovery, "+
-				"or add --discard-access-keys if no copy exists", r.response.LostAccessKeyCount)
-		}
 		completion.AccessKeys = []*clusterpb.AccessKey{r.request.ReplacementKey}
 	}
 	return state.FinishRecovery(batch, completion)
+}
+
+func (r *restoration) checkAccessKeys() error {
+	if r.response.LostAccessKeyCount > 0 && r.request.ReplacementKey == nil {
+		return fmt.Errorf("%d access keys were saved under another root-key.json; copy that file to the running control nodes and repeat the recovery, "+
+			"or add --discard-access-keys if no copy exists", r.response.LostAccessKeyCount)
+	}
+	return nil
 }

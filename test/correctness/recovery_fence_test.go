@@ -1,13 +1,17 @@
 package correctness
 
 import (
+	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // Only control is lost. It loses the allocation of the gateway's spare extents, which have no files yet. The gateway
@@ -56,4 +60,73 @@ func TestPutDuringARecoveryOfControlIsNotLost(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		f.requireKeys(gatewayIndex+1, []string{key}, nil)
 	})
+}
+
+// unmountIndexDisks stops voters and gives them empty index directories. mountAgain restarts them with the old ones.
+func (f *fixture) unmountIndexDisks(voters []int) (mountAgain func()) {
+	f.Kill(voters...)
+	copies := f.copyNodeDisks(voters...)
+	f.WipeIndexDisks(voters...)
+	return func() {
+		f.Kill(voters...)
+		for nodeIndex, disks := range copies {
+			f.ReplaceDisks(nodeIndex, testcluster.Disks{Index: disks.Index})
+		}
+		f.Start(voters...)
+		time.Sleep(maxLostWrites)
+	}
+}
+
+func TestRefusedRecoveryFencesNoDrive(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 6})
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		mountAgain, rootKey := f.unmountIndexDisks(voters), f.RootKey
+		f.WriteRootKey(config.GenerateRootKey())
+		f.Start(voters...)
+		if _, err := f.recoverMetadata(); err == nil || !strings.Contains(err.Error(), "another root-key.json") {
+			t.Fatalf("the recovery gave error %v, expected a refusal", err)
+		}
+		f.WriteRootKey(rootKey)
+		mountAgain()
+		for _, gatewayIndex := range voters {
+			f.requirePut(gatewayIndex)
+		}
+	})
+}
+
+func TestRecoveryReopensTheGroupsThatAnInterruptedOneHasFenced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hook := &stepHook{text: "restoring the control rows on"}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 6, Log: hook})
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		mountAgain := f.unmountIndexDisks(voters)
+		f.Start(voters...)
+		ctx, cancel := context.WithCancel(t.Context())
+		hook.onStep = cancel
+		client := f.NewRecoveryClient()
+		_, err := client.Recover(ctx)
+		client.Close()
+		if err == nil {
+			t.Fatal("the recovery was not interrupted")
+		}
+		mountAgain()
+		if report, err := f.recoverMetadata(); err != nil || report.IsHeld {
+			t.Fatalf("the second recovery gave %+v and error %v, expected no restoration", report, err)
+		}
+		for _, gatewayIndex := range voters {
+			f.requirePut(gatewayIndex)
+		}
+	})
+}
+
+func (f *fixture) requirePut(gatewayIndex int) {
+	f.t.Helper()
+	if status := f.sendRequest(gatewayIndex, http.MethodPut, "photo", string(generateContent("photo"))).status; status != http.StatusOK {
+		f.t.Fatalf("a PUT through node %d gave status %d, expected 200", gatewayIndex, status)
+	}
 }

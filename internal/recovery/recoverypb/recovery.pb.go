@@ -78,9 +78,10 @@ type Survey struct {
 	Replicas            []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	RestoredRowCount    uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
 	MapVersion          uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	AwaitsCommittedMap  bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"`  // The node opens no drive before a control leader with a quorum has answered it.
-	ClusterVersion      uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                // Of the cached map, or of the local control replica.
-	ReservedIncarnation uint64                 `protobuf:"varint,52,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"` // The highest of any Reservation.
+	AwaitsCommittedMap  bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"`                                                              // The node opens no drive before a control leader with a quorum has answered it.
+	ClusterVersion      uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                                                            // Of the cached map, or of the local control replica.
+	ReservedIncarnation uint64                 `protobuf:"varint,52,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"`                                                             // The highest of any Reservation.
+	UnmappedFences      map[uint32]uint64      `protobuf:"bytes,53,rep,name=unmapped_fences,json=unmappedFences,proto3" json:"unmapped_fences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // By placement group, a fenced generation above that of the node's map.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *Survey) GetReservedIncarnation() uint64 {
 		return x.ReservedIncarnation
 	}
 	return 0
+}
+
+func (x *Survey) GetUnmappedFences() map[uint32]uint64 {
+	if x != nil {
+		return x.UnmappedFences
+	}
+	return nil
 }
 
 type Survivor struct {
@@ -654,6 +662,7 @@ type RestoreRequest struct {
 	PlacementGroups []*clusterpb.Group        `protobuf:"bytes,7,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"`             // The restoration fails if too few drives of one answer.
 	AwaitedDriveIds []uint64                  `protobuf:"fixed64,12,rep,packed,name=awaited_drive_ids,json=awaitedDriveIds,proto3" json:"awaited_drive_ids,omitempty"` // Their nodes do not answer, and are neither removed nor declared lost.
 	ReplacementKey  *clusterpb.AccessKey      `protobuf:"bytes,50,opt,name=replacement_key,json=replacementKey,proto3" json:"replacement_key,omitempty"`               // See recovery.Client.
+	IsDryRun        bool                      `protobuf:"varint,51,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                              // For control, from cluster version 5: only the checks that can refuse the restoration run.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -742,6 +751,13 @@ func (x *RestoreRequest) GetReplacementKey() *clusterpb.AccessKey {
 		return x.ReplacementKey
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
 }
 
 type RestoreResponse struct {
@@ -1116,7 +1132,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\x8f\x03\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\xaa\x04\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1129,7 +1145,11 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"mapVersion\x120\n" +
 	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\x12'\n" +
 	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\x121\n" +
-	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\"\xba\x02\n" +
+	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\x12V\n" +
+	"\x0funmapped_fences\x185 \x03(\v2-.tristore.recovery.Survey.UnmappedFencesEntryR\x0eunmappedFences\x1aA\n" +
+	"\x13UnmappedFencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
@@ -1167,7 +1187,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x10witness_node_ids\x183 \x03(\rR\x0ewitnessNodeIds\x12F\n" +
 	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xad\x03\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xcb\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -1177,7 +1197,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x16.tristore.cluster.NodeR\fstorageNodes\x12B\n" +
 	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroups\x12*\n" +
 	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIds\x12D\n" +
-	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKeyJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
+	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKey\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -1225,7 +1247,7 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
@@ -1242,37 +1264,39 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurvivorPage)(nil),             // 12: tristore.recovery.SurvivorPage
 	(*UndeleteRequest)(nil),          // 13: tristore.recovery.UndeleteRequest
 	(*UndeleteResponse)(nil),         // 14: tristore.recovery.UndeleteResponse
-	(*replicationpb.Descriptor)(nil), // 15: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 16: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 17: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 18: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 19: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 20: tristore.cluster.Group
-	(*clusterpb.AccessKey)(nil),      // 21: tristore.cluster.AccessKey
-	(*backuppb.Gap)(nil),             // 22: tristore.backup.Gap
+	nil,                              // 15: tristore.recovery.Survey.UnmappedFencesEntry
+	(*replicationpb.Descriptor)(nil), // 16: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 17: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 18: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 19: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 20: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 21: tristore.cluster.Group
+	(*clusterpb.AccessKey)(nil),      // 22: tristore.cluster.AccessKey
+	(*backuppb.Gap)(nil),             // 23: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	15, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	16, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	17, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
-	17, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	16, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	18, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	16, // 7: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
-	15, // 8: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	7,  // 9: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	19, // 10: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	20, // 11: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	21, // 12: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
-	17, // 13: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	22, // 14: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	16, // 15: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 1: tristore.recovery.Survey.unmapped_fences:type_name -> tristore.recovery.Survey.UnmappedFencesEntry
+	16, // 2: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	17, // 3: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	18, // 4: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	18, // 5: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	17, // 6: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	19, // 7: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	17, // 8: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
+	16, // 9: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	7,  // 10: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	20, // 11: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	21, // 12: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	22, // 13: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	18, // 14: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	23, // 15: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	17, // 16: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1286,7 +1310,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
