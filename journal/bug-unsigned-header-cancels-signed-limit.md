@@ -18,6 +18,9 @@ The signature verified a header that another header then overrode.
 
 Chunked coding removes `Content-Length` from the request, so a signature of the length fails. A failed, unsigned `If-Range` on a
 signed `Range` gets 403.
+
+The first attempt also refused an aws-chunked body with a signed `Content-Length`, which release 0.3.0 accepts. Its signed
+`x-amz-decoded-content-length` bounds such a body, so that request keeps the header.
 So does an unsigned `If-Match` beside a signed date. A form with a condition in a field accepts no other in a header.
 
 ## Test

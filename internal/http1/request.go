@@ -170,8 +170,6 @@ func (c *connection) parseFraming() error {
 		}
 		// RFC 9112, section 6.1: chunked coding overrides Content-Length, and the connection then closes.
 		r.ContentLength, r.TransferEncoding, r.Close = -1, codings, r.Close || lengths != nil
-		// A signature must not verify a length that does not bound the body.
-		delete(r.Header, "Content-Length")
 	}
 	c.body.remainingBytes = r.ContentLength
 	return nil

@@ -54,6 +54,11 @@ func (r *request) admit() error {
 	if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil {
 		return err
 	}
+	// A signature must not verify a length that chunked coding overrides, unless the signed decoded length bounds the body.
+	hasDecodedLength := r.authorization.IsStreaming() && r.getHeader("X-Amz-Decoded-Content-Length") != ""
+	if r.http.ContentLength < 0 && !hasDecodedLength {
+		delete(r.http.Header, "Content-Length")
+	}
 	err = r.checkAccess(func(secretKey string) error {
 		return r.verifier.Verify(&r.authorization, r.http, r.query, secretKey)
 	})

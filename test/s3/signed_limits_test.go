@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/s3/sigv4"
 )
 
 func TestChunkedCodingDoesNotCancelASignedLength(t *testing.T) {
@@ -18,6 +21,23 @@ func TestChunkedCodingDoesNotCancelASignedLength(t *testing.T) {
 	conn.writeText("7\r\ncontent\r\n0\r\n\r\n")
 	conn.readResponse().expectError(403, "SignatureDoesNotMatch")
 	c.expectAbsent("key")
+}
+
+func TestSignedLengthMayAccompanyASignedDecodedLength(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	for content, expected := range map[string]int{"abc": 200, "longer": 400} {
+		request := c.newRequest("PUT", "key", "", []byte("abc"), "Content-Length", "3", "x-amz-decoded-content-length", "3", "x-amz-trailer", "x-amz-checksum-crc32")
+		request = c.sign(request, sigv4.StreamingUnsignedTrailer)
+		request.Header.Set("Transfer-Encoding", "chunked")
+		request.Header.Del("Content-Length") // writeHead sends it.
+		conn := c.dial(request)
+		conn.writeHead(request, 3)
+		framed := frameChunked(content, computeChecksum(checksum.CRC32, content))
+		conn.writeText(fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(framed), framed))
+		conn.readResponse().expectStatus(expected)
+	}
+	c.expectContent("key", "abc")
 }
 
 func TestUnsignedIfRangeDoesNotCancelASignedRange(t *testing.T) {
