@@ -107,3 +107,36 @@ func TestNginxForwardsLargeHeaders(t *testing.T) {
 		t.Errorf("the status is %d and the header %.20q, expected HTTP/1.1 and the request's value", response.StatusCode, actual)
 	}
 }
+
+// Neither direction may wait for the client: a signature expires, and a gateway closes a download that makes no progress.
+func TestNginxDoesNotDelayTransfers(t *testing.T) {
+	const downloadMiB = 1024 + 128 // Above the default proxy_max_temp_file_size and the socket buffers.
+	handledMethods := make(chan string, 2)
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		block := make([]byte, 1<<20)
+		for i := 0; i < downloadMiB && request.Method == http.MethodGet; i++ {
+			if _, err := writer.Write(block); err != nil {
+				return
+			}
+		}
+		handledMethods <- request.Method
+	}))
+	t.Cleanup(gateway.Close)
+	transport, err := startNginx(t, gateway.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for method, contentLength := range map[string]int{http.MethodPut: 2, http.MethodGet: 1} {
+		connection, err := transport.(*http.Transport).DialContext(t.Context(), "", "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = fmt.Fprintf(connection, "%s /photos/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\nx", method, contentLength)
+		select {
+		case <-handledMethods:
+		case <-time.After(50 * time.Second):
+			t.Errorf("the gateway has not handled the %s of a stalled client; write error: %v", method, err)
+		}
+		connection.Close()
+	}
+}
