@@ -31,7 +31,10 @@ func TestLongCopySendsKeepaliveAndEndsWithItsClient(t *testing.T) {
 			}
 		}
 		expectSentText(keepaliveDelay-time.Millisecond, "")
-		expectSentText(keepaliveInterval+2*time.Millisecond, xmlDeclaration+" ")
+		expectSentText(2*time.Millisecond, xmlDeclaration)
+		// A later call sends at once, and then after each keepaliveInterval.
+		expectSentText(keepaliveInterval-time.Millisecond, xmlDeclaration+" ")
+		expectSentText(keepaliveInterval+time.Millisecond, xmlDeclaration+"   ")
 
 		r.writeError(errSlowDown)
 		var document struct{ Code string }
