@@ -19,9 +19,14 @@ Before it proposes a write from an earlier second, the leader replaces the time 
 unchanged. Two alternatives were rejected on paper: a new time in each attempt misses a request that waits in a socket, and
 raising late writes above the floor lets the floor run ahead under load.
 
+Two cases stay open. A write that stalls after its proposal keeps that time, while reads still return the old object; a model that
+tested this fix showed it with frozen drives. Reads would have to wait for entries that no quorum has synced. A leader without the
+cluster time cannot date a write, and a refusal would stop writes while control is down. Neither change was attempted.
+
 ## Test
 
-`TestDelayedPutChangesLastModified`.
+`TestDelayedPutChangesLastModified`. `TestPutThatStallsAfterItsProposalChangesLastModified` and
+`TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime` are expected to fail.
 
 ## Cost
 
