@@ -52,6 +52,8 @@ type evidence struct {
 	isFullyConfirmed bool
 	// pendingFailure is the reason to move the store aside as soon as that is safe.
 	pendingFailure error
+	// lostRunIDs are the runs of the witnessed counters that the store lacks.
+	lostRunIDs []uint64
 
 	witnessState
 }
@@ -128,13 +130,16 @@ func (h *Host) commitWithCounter(batch *Batch) error {
 // compareCounter checks the counter that witnessName remembers, which may be nil, and records a rollback.
 func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
 	e := &h.evidence
-	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId {
+	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId || slices.Contains(e.state.AbandonedRunIds, witnessed.RunId) {
 		return counterAgrees
 	}
 	own := e.earlierRuns[witnessed.RunNumber]
 	isKnownRun := own.GetRunId() == witnessed.RunId
 	if isKnownRun && witnessed.SyncCount <= own.GetSyncCount() {
 		return counterAgrees
+	}
+	if !slices.Contains(e.lostRunIDs, witnessed.RunId) {
+		e.lostRunIDs = append(e.lostRunIDs, witnessed.RunId)
 	}
 	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
 	// This run, at the latest, started from the restored copy.
@@ -171,7 +176,7 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 func (h *Host) evaluateEvidence() {
 	e := &h.evidence
 	switch {
-	case e.state.IsRolledBack && h.isStoreAbandoned(): // After a restart, the witnesses report the accepted rollback again.
+	case e.state.IsRolledBack && h.isStoreAbandoned(): // A late witness has reported the accepted rollback again.
 		e.forgetRollback()
 	case e.pendingFailure != nil:
 		h.recordConfirmations()
@@ -286,6 +291,7 @@ func (h *Host) attestEvidence() error {
 
 // forgetRollback requires that no replica from before the rollback can take part in a group again.
 func (e *evidence) forgetRollback() {
+	e.state.AbandonedRunIds, e.lostRunIDs = append(e.state.AbandonedRunIds, e.lostRunIDs...), nil
 	e.state.IsRolledBack = false
 	e.state.MaskedRollbackRunNumber = 0
 	e.pendingFailure = nil

@@ -321,3 +321,26 @@ func TestRecoveryCompletesAnAcceptedLossAfterARestart(t *testing.T) {
 		f.requireKeys(0, keys, nil)
 	})
 }
+
+// The stores write their counters to one data drive at a time, so others still have those of the abandoned history.
+func TestClusterServesAfterARestartThatFollowsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 10})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(2 * time.Second)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		time.Sleep(15 * time.Second)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(2 * time.Second)
+		f.acceptDataLoss(f.ListNodes()...)
+		f.Kill(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.requireKeys(0, keys, nil)
+	})
+}

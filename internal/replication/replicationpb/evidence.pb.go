@@ -103,8 +103,10 @@ type EvidenceState struct {
 	LastServingRunNumber uint64 `protobuf:"varint,3,opt,name=last_serving_run_number,json=lastServingRunNumber,proto3" json:"last_serving_run_number,omitempty"`
 	// The last run that found a rollback before the store served. Such a rollback has lost no commit.
 	MaskedRollbackRunNumber uint64 `protobuf:"varint,4,opt,name=masked_rollback_run_number,json=maskedRollbackRunNumber,proto3" json:"masked_rollback_run_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The runs whose lost syncs an operator has accepted, which needs cluster version 5.
+	AbandonedRunIds []uint64 `protobuf:"fixed64,50,rep,packed,name=abandoned_run_ids,json=abandonedRunIds,proto3" json:"abandoned_run_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -163,6 +165,13 @@ func (x *EvidenceState) GetMaskedRollbackRunNumber() uint64 {
 		return x.MaskedRollbackRunNumber
 	}
 	return 0
+}
+
+func (x *EvidenceState) GetAbandonedRunIds() []uint64 {
+	if x != nil {
+		return x.AbandonedRunIds
+	}
+	return nil
 }
 
 // Evidence is the part of a liveness heartbeat by which stores prove that they are current.
@@ -276,12 +285,13 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"run_number\x18\x02 \x01(\x04R\trunNumber\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\xd1\x01\n" +
+	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\xfd\x01\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
 	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\x12;\n" +
-	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\xe3\x02\n" +
+	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\x12*\n" +
+	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\"\xe3\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +

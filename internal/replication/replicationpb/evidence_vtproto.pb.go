@@ -53,6 +53,11 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 		copy(tmpContainer, rhs)
 		r.AbsentNodeIds = tmpContainer
 	}
+	if rhs := m.AbandonedRunIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AbandonedRunIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -138,6 +143,15 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 	}
 	if this.MaskedRollbackRunNumber != that.MaskedRollbackRunNumber {
 		return false
+	}
+	if len(this.AbandonedRunIds) != len(that.AbandonedRunIds) {
+		return false
+	}
+	for i, vx := range this.AbandonedRunIds {
+		vy := that.AbandonedRunIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -270,6 +284,17 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbandonedRunIds) > 0 {
+		for iNdEx := len(m.AbandonedRunIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonedRunIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbandonedRunIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.MaskedRollbackRunNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaskedRollbackRunNumber))
@@ -456,6 +481,9 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if m.MaskedRollbackRunNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaskedRollbackRunNumber))
+	}
+	if len(m.AbandonedRunIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AbandonedRunIds)*8)) + len(m.AbandonedRunIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -765,6 +793,58 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 50:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AbandonedRunIds = append(m.AbandonedRunIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AbandonedRunIds) == 0 {
+					m.AbandonedRunIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AbandonedRunIds = append(m.AbandonedRunIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedRunIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
