@@ -18,3 +18,4 @@ Refusing PUTs earlier was rejected: one full drive would stop all writes of its 
 
 ## Cost
 One more field in a heartbeat, which release 0.3.0 ignores. Without a large enough spare in its site, a full follower can still exhaust its reserve.
+That remains open: `TestFullIndexFollowerWithoutASpareStoresNoFurtherObjects`, marked as expected to fail, shows a follower that applies every PUT while its drive reports no free byte.

@@ -1,0 +1,25 @@
+# A completed erasure becomes incomplete again
+
+## Found
+
+By a model that tested the operator's tools.
+
+## Symptom
+
+After a restart of all nodes, `erase status` lists placement groups of a completed erasure as "not examined yet".
+
+## Cause
+
+The status derives from what the running nodes have examined. The completion is not stored.
+
+## Fix
+
+Open. None was attempted.
+
+## Test
+
+`TestCompletedErasureStaysCompleteAfterARestart`, marked as expected to fail.
+
+## Cost
+
+None.

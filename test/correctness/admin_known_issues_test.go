@@ -1,0 +1,71 @@
+package correctness
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/knownissue"
+)
+
+func TestBucketUsageShowsALoneDeleteMarker(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `every count of a bucket that is not empty is zero`})
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.requireSuccess(http.MethodDelete, "photo", "")
+		if status := f.sendRequest(0, http.MethodDelete, "", "").status; status != http.StatusConflict {
+			t.Fatalf("DeleteBucket gave status %d, expected 409", status)
+		}
+		var usage adminapi.Bucket
+		f.WaitUntil(func() error {
+			time.Sleep(10 * time.Second)
+			list, err := callAdmin(f, 0, adminapi.ListBuckets, adminapi.Empty{})
+			requireNoError(t, err)
+			if usage = list.Buckets[0]; !usage.Complete || usage.AgeSeconds > 0 {
+				return fmt.Errorf("the usage is %+v, expected a current measurement", usage)
+			}
+			return nil
+		})
+		if usage == (adminapi.Bucket{Name: usage.Name, Owner: usage.Owner, Complete: true}) {
+			t.Error("every count of a bucket that is not empty is zero")
+		}
+	})
+}
+
+// The removed node still runs, and is still the first one of the client's cluster file.
+func TestAdminClientSendsNoSecretToARemovedNode(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the client sent its secret key to the removed node`})
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl, controlRole)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		removedIndex := slices.IndexFunc(f.ListNodes(), func(nodeIndex int) bool {
+			return f.Config.Nodes[nodeIndex].HasRole(config.RoleControl) && !slices.Contains(voters, nodeIndex)
+		})
+		removed := f.Config.Nodes[removedIndex]
+		f.WaitUntil(func() error {
+			_, err := callAdmin(f, voters[0], adminapi.Remove, adminapi.RemoveRequest{Targets: []string{removed.Name}})
+			return err
+		})
+		time.Sleep(10 * time.Second)
+		client := f.NewAdminClient(removedIndex, voters[0])
+		client.HTTP.Transport.(*http.Transport).Proxy = func(request *http.Request) (*url.URL, error) { // It sees every request.
+			if _, secret, _ := request.BasicAuth(); secret == client.SecretKey && request.URL.Host == removed.AdminAddress {
+				t.Errorf("the client sent its secret key to the removed node, for %s", request.URL.Path)
+			}
+			return nil, nil
+		}
+		_, err := adminapi.GetStatus.Call(t.Context(), client, adminapi.Empty{})
+		requireNoError(t, err)
+	})
+}
