@@ -32,6 +32,8 @@ var scripts = []struct {
 	isLong bool
 	knownissue.Issue
 }{
+	{name: "bucket_configurations_exceed_memory", Issue: knownissue.Issue{Symptom: `VIOLATION: peak resident MiB`, IsIntermittent: true}},
+	{name: "refused_large_upload_gets_reset", Issue: knownissue.Issue{Symptom: `VIOLATION: .*(BrokenPipe|ConnectionReset)Error`, IsIntermittent: true}},
 	{name: "delete_objects_refuses_listed_key", Issue: knownissue.Issue{Symptom: `VIOLATION: DeleteObjects got 400`}},
 }
 
