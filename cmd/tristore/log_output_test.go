@@ -8,8 +8,10 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestBlockedLogOutputBlocksNoCaller(t *testing.T) {
@@ -63,4 +65,41 @@ func TestClosedLogOutputDoesNotEndTheProcess(t *testing.T) {
 	if output, err := child.Output(); err != nil || !strings.Contains(string(output), marker) {
 		t.Errorf("the process printed %q and ended with %v, expected %q and success", output, err, marker)
 	}
+}
+
+// slowOutput counts its lines, each of which takes delay.
+type slowOutput struct {
+	delay     time.Duration
+	lineCount atomic.Int64
+}
+
+func (o *slowOutput) Write(line []byte) (int, error) {
+	time.Sleep(o.delay)
+	o.lineCount.Add(1)
+	return len(line), nil
+}
+
+func TestLineIsWrittenBeforeItsCallReturnsUnlessTheOutputIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		output := &slowOutput{delay: time.Millisecond}
+		logger, stop, err := startLogger(output, "info", "text")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stop()
+		for range 2 {
+			output.lineCount.Store(0)
+			startTime := time.Now()
+			if logger.Info("event"); output.lineCount.Load() != 1 {
+				t.Fatal("the call returned before its line was written")
+			}
+			for range 1000 {
+				logger.Info("event")
+			}
+			if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
+				t.Fatalf("the output delayed its callers by %v", elapsed)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
 }

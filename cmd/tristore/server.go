@@ -106,6 +106,11 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err != nil {
 		return err
 	}
+	killProcess := environment.KillProcess
+	environment.KillProcess = func() {
+		stopLogger() // The last line names the crash point.
+		killProcess()
+	}
 	if err := erasure.SelfTest(); err != nil {
 		return err
 	}
