@@ -18,7 +18,7 @@ The 2 s are renewed while the client sends at the minimum rate, up to 16 MiB. Th
 
 ## Test
 
-`TestRefusedUploadIsDiscardedWhileItProgresses`.
+`TestRefusedUploadIsDiscardedWhileItProgresses`. `TestScript/refused_large_upload_gets_reset` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 """A refused upload above 16 MiB that takes over 2 s to send is reset, so a client that reads after it has written sees no SlowDown.
 
-The gateway is at its connection limit, and the client sends 24 MB at 4 MB/s. With --control, it sends without delay.
+The gateway is at its connection limit, and the client sends 60 MB at 10 MB/s. With --control, it sends without delay.
 """
 
 import contextlib
@@ -21,7 +21,7 @@ CONNECTION_COUNT = 1315  # Above the default s3.max_connections for 256 MiB.
 
 def generate_body() -> Iterator[bytes]:
     for _ in range(60):
-        yield bytes(400_000)
+        yield bytes(1_000_000)
         time.sleep(0 if IS_CONTROL else 0.1)
 
 
@@ -37,7 +37,7 @@ def find_violation() -> str | None:
             connections.enter_context(socket.create_connection((url.hostname, url.port), 30))
         connection = connections.enter_context(contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=30)))
         try:
-            connection.request("PUT", f"{url.path}?{url.query}", generate_body(), {"Content-Length": "24000000"})
+            connection.request("PUT", f"{url.path}?{url.query}", generate_body(), {"Content-Length": "60000000"})
             assert connection.getresponse().status == 503
         except ConnectionError as error:
             return f"the upload got {error!r}, expected 503 SlowDown"
