@@ -6,13 +6,17 @@ Each entry says who found the bug, how it showed, its cause, the fix with any fa
 The README lists those that are still [open](../README.md#known-issues).
 
 - [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
+- [An accepted loss stopped the cluster, and found no store to restore on](bug-accepted-loss-finds-no-store.md)
 - [An accepted loss of data reissued IDs](bug-accepted-loss-starts-no-incarnation.md)
 - [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
 - [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
+- [`tristore admin` sends its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
 - [The periodic audit skipped the ranges of an unreachable cell](bug-audit-skipped-an-unreachable-cell.md)
 - [`tristore bench` ignored the wrong answers of its preload](bug-bench-ignored-wrong-answers-in-its-preload.md)
 - [A blocked log kept nodes on a deposed control leader](bug-blocked-log-keeps-deposed-leader.md)
 - [Bucket configurations exceeded a small `memory_limit`](bug-bucket-configurations-exceeded-memory-limit.md)
+- [`admin buckets` omits delete markers](bug-bucket-usage-omits-delete-markers.md)
+- [A bulk deletion overflowed the buffer of the change log](bug-bulk-deletion-overflowed-change-buffer.md)
 - [Concurrent DeleteObjects requests exceeded memory_limit](bug-bulk-deletions-exceed-memory.md)
 - [A range move dropped changes from the log](bug-change-log-gap-after-move.md)
 - [A restart of all replicas left a gap in the change log](bug-change-log-gap-after-restart.md)
@@ -23,8 +27,11 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Five voters that never restarted could not serve a child range](bug-child-of-skipped-split-is-unconfirmed.md)
 - [A brief step of the clocks expired objects and ended quarantines](bug-clock-steps-expired-objects.md)
 - [A node died when the reader of its log exited](bug-closed-log-ends-node.md)
+- [A completed erasure becomes incomplete again](bug-completed-erasure-becomes-incomplete.md)
 - [A correct completion got InvalidPart](bug-completion-refuses-resent-part.md)
 - [A container formatted the mount point of an unmounted drive](bug-container-formatted-unmounted-drive.md)
+- [After a change of leader, a copy reported a time that its object did not have](bug-copy-reports-wrong-last-modified.md)
+- [A drive that corrupted every block kept its slots](bug-corrupting-drive-is-never-failed.md)
 - [A gateway that was cut off from control accepted revoked keys](bug-cut-off-gateway-kept-revoked-keys.md)
 - [Damage that was reported during a rebuild was forgotten](bug-damage-during-rebuild.md)
 - [`damaged` listed readable objects](bug-damaged-listed-readable-objects.md)
@@ -41,6 +48,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An early release made a recovery deny its loss](bug-early-release-hides-loss.md)
 - [An empty or malformed value was taken for an absent one](bug-empty-value-taken-for-absent.md)
 - [An erasure was complete while deleted keys remained in the change log](bug-erasure-misses-late-change-log.md)
+- [An erasure misses the rows of a bucket that control has lost](bug-erasure-misses-lost-bucket.md)
 - [An erasure was reported complete while a drive held the object](bug-erasure-misses-moved-file.md)
 - [An erasure missed the scratch database of an interrupted recovery](bug-erasure-misses-recovery-scratch.md)
 - [A gateway without cluster time served an expired presigned URL](bug-expired-url-was-served-without-cluster-time.md)
@@ -56,11 +64,14 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
+- [One hung drive blocked the rollback check, and every PUT](bug-hung-drive-blocks-rollback-check.md)
 - [A hung index drive blocked the start of its node](bug-hung-index-drive-blocks-start.md)
 - [A hung index drive was never replaced](bug-hung-index-drive-keeps-its-votes.md)
+- [A drive whose reads hung kept its slots while PUTs continued](bug-hung-reads-never-failed-drive.md)
 - [A drive with hung writes blocked the rebuild of other drives](bug-hung-writes-block-repair.md)
 - [One partly partitioned gateway stopped collection in the whole cluster](bug-idle-gateway-stops-collection.md)
 - [`init` overwrote the only `ca.key`](bug-init-replaced-authority-key.md)
+- [A killed node lost its last log lines](bug-killed-node-lost-log-lines.md)
 - [A large map never reaches a node on a slow link](bug-large-map-never-arrives-on-a-slow-link.md)
 - [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
@@ -73,11 +84,13 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A secret in the position of an access key ID reached the trace and the logs](bug-misplaced-secret-logged.md)
 - [A missing node name was reported as an error of `rack`](bug-missing-node-name-was-blamed-on-rack.md)
 - [A new administrator's key got 401](bug-new-administrator-key-refused.md)
+- [With the documented settings, nginx cut large downloads and delayed uploads](bug-nginx-buffering-breaks-transfers.md)
 - [With the documented settings, nginx could not return a stored object](bug-nginx-cannot-return-object.md)
 - [With the documented settings, nginx repeated writes](bug-nginx-repeats-writes.md)
 - [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
 - [During an upgrade, a self-copy of the null version undid a deletion](bug-null-self-copy-undoes-deletion.md)
 - [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
+- [A recovery point older than the quarantine refers to deleted extents](bug-old-recovery-point-refers-to-deleted-extents.md)
 - [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
 - [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
@@ -89,7 +102,10 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Groups kept two slots in one rack after a rack had returned](bug-rack-spread-was-not-restored.md)
 - [Repair stayed stopped after its rate was raised](bug-raised-rate-is-ignored.md)
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
+- [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)
 - [Rebalancing filled a site that was 60% full](bug-rebalancing-filled-a-site.md)
+- [Rebalancing oscillates on drives with few extents](bug-rebalancing-oscillates.md)
+- [A slot whose drive fills during its rebuild is not reassigned](bug-rebuild-stays-on-full-drive.md)
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
 - [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
 - [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
@@ -99,17 +115,23 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A recovery took undecodable stripes for the end of the log](bug-recovery-skips-undecodable-log.md)
 - [A recovery undid an acknowledged revocation](bug-recovery-undoes-revocation.md)
 - [Refused change requests were not logged](bug-refused-change-not-logged.md)
+- [A refused recovery left the data drives fenced](bug-refused-recovery-leaves-drives-fenced.md)
 - [A refused upload from a slow client is reset](bug-refused-slow-upload-reset.md)
 - [The release of a recovery dropped the fence of old stores](bug-release-truncates-recovered-spans.md)
 - [The removal of the serving node succeeded, and reported a failure](bug-removal-of-the-serving-node-reported-failure.md)
 - [`remove` approved a node whose slot had one damaged block](bug-remove-ignored-marked-slot.md)
 - [A removed replica never retired if its peers had new stores](bug-removed-replica-never-retires.md)
 - [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
+- [The progress of a repair moves only when an extent completes](bug-repair-progress-counts-whole-extents.md)
 - [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)
 - [A repeated recovery of control reused its incarnation](bug-repeated-recovery-reuses-incarnation.md)
 - [A test delivered a response from after its power loss](bug-response-after-simulated-power-loss.md)
+- [A restart soon after an accepted loss stopped the cluster](bug-restart-after-accepted-loss.md)
+- [A restart during an accepted loss made the recovery discard stores](bug-restart-during-accepted-loss.md)
 - [A restarted control leader accepted the steps of wall clocks](bug-restarted-leader-accepted-clock-step.md)
+- [In an outage of control, a restarted index store took all ranges and stopped their log](bug-restarted-store-took-all-ranges.md)
 - [A control group that was restored from copies deleted later objects](bug-restored-control-deletes-later-extents.md)
+- [A restored control group can issue a bucket ID twice](bug-restored-control-reissues-bucket-id.md)
 - [A revoked administrator's key created a new one](bug-revoked-administrator-changed-cluster.md)
 - [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
 - [A recovery after a rotation of the root key lost all other access keys](bug-root-key-rotation-loses-access-keys.md)
@@ -134,6 +156,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A replaced drive was removed while an open extent needed it](bug-superseded-drive-removed-early.md)
 - [A truncated form stored a partial object](bug-truncated-form-stores-partial-object.md)
 - [A truncated table stopped reads, and the store kept leading](bug-truncated-table-stops-reads.md)
+- [A revocation is acknowledged although it is not archived](bug-unarchived-revocation-is-acknowledged.md)
 - [A range stayed without a leader after a swap of voters](bug-unconfirmed-learners-are-promoted.md)
 - [Undelete destroyed a noncurrent null version](bug-undelete-destroys-null-version.md)
 - [One failed object hid the gap warning of `undelete`](bug-undelete-failure-hides-gap.md)
@@ -195,6 +218,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Operations that were slower than in release 0.2.0](operation-throughput.md)
 - [Earlier figures on one machine](performance-0.2.0.md)
 - [Release 0.3.0 against 0.2.0 on one machine](performance-0.3.0.md)
+- [What the fixes of 0.4.0 cost](performance-0.4.0.md)
 - [Photo PUTs at 4,096 connections](photo-put-regression.md)
 - [Placement: groups, allocation and rebalancing](placement.md)
 - [Processor count, TLS and other CPU costs of a PUT](processor-count.md)

@@ -4,7 +4,6 @@ package knownissue_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,17 +18,14 @@ import (
 
 const (
 	lowestPort    = 26100
-	scriptTimeout = 15 * time.Minute
+	scriptTimeout = 5 * time.Minute
 	// exitUndecided is the exit status of a script that could not reach the state that its bug needs.
 	exitUndecided = 2
 )
 
-var runsLongScripts = flag.Bool("long", false, "also run the scripts that take over a minute")
-
 // scripts lists the files of testdata that show an open bug on real processes.
 var scripts = []struct {
-	name   string
-	isLong bool
+	name string
 	knownissue.Issue
 }{
 	{name: "bucket_configurations_exceed_memory", Issue: knownissue.Issue{Symptom: `VIOLATION: peak resident MiB`, IsIntermittent: true}},
@@ -40,9 +36,6 @@ var scripts = []struct {
 func TestScript(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(script.name, func(t *testing.T) {
-			if script.isLong && !*runsLongScripts {
-				t.Skip("requires -long")
-			}
 			t.Parallel()
 			knownissue.ExpectFailure(t, script.Issue)
 			exitStatus, output := runScript(t, script.name)
