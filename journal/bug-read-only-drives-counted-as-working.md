@@ -19,6 +19,9 @@ The check and the probe also open the superblock for writing, and fail the drive
 An error of a witness write is treated like that of a shard write, which covers media that answer writes with `EIO`. On a node
 that writes no witness, such a medium is still found only by the next write.
 
+At first the failure was permanent if a witness or a fence met `EROFS` before the check did. A refused `open`, `mkdir` or `remove`
+modifies nothing, and now permits reopening too.
+
 ## Test
 
 `TestIdleDriveIsFailedWhileItIsReadOnly` and `TestWitnessWriteErrorFailsDriveLikeShardWriteError`.

@@ -164,6 +164,12 @@ func isResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
+// isReadOnlyRefusal reports whether a read-only filesystem refused an operation before it modified anything.
+func isReadOnlyRefusal(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && errors.Is(pathErr, syscall.EROFS) && (pathErr.Op == "open" || pathErr.Op == "mkdir" || pathErr.Op == "remove")
+}
+
 // classifyWriteError returns the error to report for a failed modification, and fails the drive unless
 // the cause is a lack of space or of process resources, or the loss of one file.
 func (d *drive) classifyWriteError(err error) error {
@@ -172,7 +178,7 @@ func (d *drive) classifyWriteError(err error) error {
 		return err
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), isReadOnlyRefusal(err):
 		return d.classifyPathError(err)
 	default:
 		d.hasWriteError.Store(true)

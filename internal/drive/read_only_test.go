@@ -1,6 +1,7 @@
 package drive_test
 
 import (
+	"io/fs"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,7 +18,7 @@ type remountableFS struct {
 
 func (r *remountableFS) Open(name string, mode drivefs.Mode) (drivefs.File, error) {
 	if r.isReadOnly.Load() && (mode == drivefs.ModeWrite || mode == drivefs.ModeCreate) {
-		return nil, syscall.EROFS
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EROFS}
 	}
 	return r.FS.Open(name, mode)
 }
@@ -25,6 +26,10 @@ func (r *remountableFS) Open(name string, mode drivefs.Mode) (drivefs.File, erro
 func TestIdleDriveIsFailedWhileItIsReadOnly(t *testing.T) {
 	for name, detectFailure := range map[string]func(*fixture){
 		"periodic check": func(*fixture) { waitForChecks() },
+		"append":         func(f *fixture) { f.requireError(f.appendBlocks(0, 1), drive.ErrUnavailable) },
+		"fence": func(f *fixture) {
+			f.requireError(f.Client.FenceGroup(f.Context(), f.shard.Address, 1, 1), drive.ErrUnavailable)
+		},
 		"probe": func(f *fixture) {
 			if workingIDs := f.node.Service.ProbeDrives(f.Context()); len(workingIDs) > 0 {
 				f.Errorf("drives %x passed the probe, expected none", workingIDs)
