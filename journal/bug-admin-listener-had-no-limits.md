@@ -18,6 +18,9 @@ The server limited only the time for the headers and the idle time.
 The head and the body must arrive within 10 s. At most 2,048 connections are open, or an eighth of the process's
 descriptor limit.
 
+A model that reviewed this fix showed that leaked keep-alive connections then blocked `/readyz`. Above half of the limit, each
+response therefore closes its connection (`TestIdleConnectionsDoNotBlockAdminListener`).
+
 ## Test
 
 `TestAdminListenerLimitsTheTimeForABodyButNotForARequest` and `TestAdminListenerLimitsItsConnections` fail without the

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -74,22 +75,43 @@ func (n *Node) startAdminListener() error {
 	return nil
 }
 
+// newAdminServer ends keep-alive above half of the connection limit, so that idle connections cannot block the probes.
 func newAdminServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	var connectionCount atomic.Int64
+	keepAliveLimit := int64(computeAdminConnectionLimit() / 2)
 	return &http.Server{
-		Handler: handler, ReadTimeout: adminReadTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if connectionCount.Load() > keepAliveLimit {
+				w.Header().Set("Connection", "close")
+			}
+			handler.ServeHTTP(w, r)
+		}),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connectionCount.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				connectionCount.Add(-1)
+			}
+		},
+		ReadTimeout: adminReadTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		ConnContext: addConnToContext, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 }
 
 // limitAdminConnections keeps clients without credentials from taking the file descriptors that the stores need.
 func limitAdminConnections(listener net.Listener) net.Listener {
+	return netutil.LimitListener(listener, computeAdminConnectionLimit())
+}
+
+func computeAdminConnectionLimit() int {
 	const limitDivisor = 8
 	connectionCount := uint64(maxAdminConnections)
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
 		connectionCount = min(connectionCount, limit.Cur/limitDivisor)
 	}
-	return netutil.LimitListener(listener, int(connectionCount))
+	return int(connectionCount)
 }
 
 // Gather implements prometheus.Gatherer for all metrics of the node.

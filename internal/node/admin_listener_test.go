@@ -40,14 +40,18 @@ func (l *pipeListener) dial() net.Conn {
 
 // startSlowAdminServer serves requests that take a minute after their bodies have arrived.
 func startSlowAdminServer(t *testing.T) *pipeListener {
-	listener := &pipeListener{conns: make(chan net.Conn)}
-	listener.ctx, listener.cancel = context.WithCancel(t.Context())
-	server := newAdminServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return startAdminServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, err := io.ReadAll(r.Body); err == nil {
 			time.Sleep(time.Minute)
 			fmt.Fprint(w, "context error: ", r.Context().Err())
 		}
-	}), slog.New(slog.DiscardHandler))
+	}))
+}
+
+func startAdminServer(t *testing.T, handler http.Handler) *pipeListener {
+	listener := &pipeListener{conns: make(chan net.Conn)}
+	listener.ctx, listener.cancel = context.WithCancel(t.Context())
+	server := newAdminServer(handler, slog.New(slog.DiscardHandler))
 	go func() { _ = server.Serve(limitAdminConnections(listener)) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return listener
@@ -76,6 +80,21 @@ func TestAdminListenerLimitsItsConnections(t *testing.T) {
 		}
 		if time.Since(start) < adminReadTimeout {
 			t.Errorf("the listener accepted %d connections at once", maxAdminConnections+1)
+		}
+	})
+}
+
+func TestIdleConnectionsDoNotBlockAdminListener(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, start := startAdminServer(t, http.NotFoundHandler()), time.Now()
+		for range maxAdminConnections + 1 {
+			conn := listener.dial()
+			fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+			_, err := conn.Read(make([]byte, 1024))
+			requireSuccess(t, err)
+		}
+		if delay := time.Since(start); delay > 0 {
+			t.Errorf("the last connection waited for %v, expected no delay", delay)
 		}
 	})
 }
