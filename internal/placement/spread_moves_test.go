@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // rebalanceGroups returns the model after all moves. The files of moved slots are deleted between two plans.
@@ -69,5 +71,24 @@ func TestAbsentMachineCausesNoSpreadMoves(t *testing.T) {
 	layout := NewLayout(drives, groups, newRandom())
 	if slots := layout.listExcessSlots(drives[0].Site); len(slots) > 0 {
 		t.Fatalf("%d slots exceed a limit that lasts only until the machine returns", len(slots))
+	}
+}
+
+func TestMachineWithHalfSizeDrivesEndsNearMeanLoad(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `is \d+% above the mean load`})
+	drives := buildDrives(buildTopology(4, 4, 1), getEqualCapacity)
+	isAdded := func(drive Drive) bool { return drive.Machine == drives[0].Machine }
+	groups := exportGroups(createGroups(t, slices.DeleteFunc(slices.Clone(drives), isAdded), NarrowWidth), terabyte/64)
+	for index := range drives {
+		if isAdded(drives[index]) {
+			drives[index].CapacityBytes /= 2
+		}
+	}
+	layout := rebalanceGroups(t, drives, groups)
+	balancer := newSiteBalancer(nil, &layout.sites[drives[0].Site])
+	for _, drive := range drives {
+		if deviation := balancer.computeDeviation(layout.drives[drive.ID]); isAdded(drive) && deviation > 0.1 {
+			t.Errorf("drive %d is %.0f%% above the mean load, expected at most 10%%", drive.ID, 100*deviation)
+		}
 	}
 }
