@@ -147,6 +147,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Slow readers of listings blocked DeleteObjects](bug-slow-listings-block-deletions.md)
 - [A source that timed out was chosen again for every unit](bug-slow-source-stalls-repair.md)
 - [A snapshot overwrote another history that had the same terms](bug-snapshot-overwrites-fork-in-repeated-term.md)
+- [Moves that restore the spread overfill a smaller machine](bug-spread-moves-overfill-smaller-machine.md)
 - [A copy that waited for storage sent no status, and outlived its client](bug-stalled-copy-ignores-client.md)
 - [Intact drives stayed failed after a stall](bug-stalled-drive-stays-failed.md)
 - [The status paired codes with the margins of other codes](bug-status-paired-codes-with-wrong-margins.md)
