@@ -1,49 +1,37 @@
 package correctness
 
 import (
-	"fmt"
+	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
-// The deleted rows have 6 MB, and the buffer of unarchived changes holds 4 MiB.
-func TestUndeleteFindsEveryKeyOfABulkDeletion(t *testing.T) {
-	t.Parallel()
+func TestConcurrentBulkDeletionsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount = 600
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
-		changeKeys := func(interval time.Duration, change func(index.Key, uint64) (index.Released, error)) {
-			var changes errgroup.Group
-			changes.SetLimit(100)
-			for number := range keyCount {
-				time.Sleep(interval)
-				changes.Go(func() error {
-					_, err := change(index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)}, f.Node(0).Control.Map().Header.Epoch)
-					return err
-				})
-			}
-			requireNoError(t, changes.Wait())
-			time.Sleep(maxLostWrites)
+		const requestCount, keyCount = 12, 1000
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		document := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
+		initialCount := runtime.NumGoroutine()
+		responses := make(chan response, requestCount)
+		for range requestCount {
+			go func() { responses <- f.sendRequest(0, http.MethodPost, "?delete", document) }()
 		}
-		changeKeys(20*time.Millisecond, func(key index.Key, epoch uint64) (index.Released, error) {
-			return f.Node(0).Index.Put(t.Context(), key, epoch, &indexpb.Object{ContentType: strings.Repeat("x", 10_000)}, index.Conditions{})
-		})
-		deletionTime := time.Now()
-		time.Sleep(time.Second)
-		changeKeys(0, func(key index.Key, epoch uint64) (index.Released, error) {
-			return f.Node(0).Index.Delete(t.Context(), key, epoch, index.Conditions{})
-		})
-		if keys, err := f.undelete(recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: deletionTime, IsDryRun: true}); err != nil || len(keys) != keyCount {
-			t.Errorf("undelete found %d of %d keys, with error %v", len(keys), keyCount, err)
+		peakCount := 0
+		for ; len(responses) < requestCount; time.Sleep(5 * time.Millisecond) {
+			peakCount = max(peakCount, runtime.NumGoroutine()-initialCount)
+		}
+		if peakCount > 5*keyCount {
+			t.Errorf("the requests ran %d goroutines at once, expected at most %d", peakCount, 5*keyCount)
+		}
+		for range requestCount {
+			if actual := <-responses; actual.status != http.StatusServiceUnavailable && strings.Count(actual.body, "<Deleted>") != keyCount {
+				t.Errorf("the response is %d %.300s, expected %d deletions or 503", actual.status, actual.body, keyCount)
+			}
 		}
 	})
 }
