@@ -74,7 +74,7 @@ func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
 		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
 		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
-		IsCurrent:              e.isCurrent(),
+		IsCurrent:              e.isCurrent() && !h.isStoreAbandoned(), // A peer counts on a current store for an election.
 		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -342,5 +343,31 @@ func TestClusterServesAfterARestartThatFollowsAnAcceptedLoss(t *testing.T) {
 		f.Start(f.ListNodes()...)
 		time.Sleep(maxLostWrites)
 		f.requireKeys(0, keys, nil)
+	})
+}
+
+// The command abandons the stores one after another.
+func TestAbandonedStoresMakeNoOtherCopyDispensable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		for _, nodeIndex := range f.ListNodes()[:6] {
+			requireNoError(t, f.findHost(nodeIndex, node.IndexStoreDirectory).AbandonReplicas(func(*replication.Descriptor) bool { return true }))
+		}
+		time.Sleep(maxLostWrites)
+		for _, nodeIndex := range f.ListNodes()[6:] {
+			if host := f.findHost(nodeIndex, node.IndexStoreDirectory); host == nil || len(host.ListReplicas()) == 0 {
+				t.Errorf("node %d has discarded its index store", nodeIndex)
+			}
+		}
 	})
 }
