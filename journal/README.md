@@ -6,6 +6,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with any fa
 The README lists those that are still [open](../README.md#known-issues).
 
 - [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
+- [`attest --accept-data-loss` made the last nodes discard their stores](bug-accepted-loss-discarded-last-stores.md)
 - [An accepted loss stopped the cluster, and found no store to restore on](bug-accepted-loss-finds-no-store.md)
 - [An accepted loss of data reissued IDs](bug-accepted-loss-starts-no-incarnation.md)
 - [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
@@ -92,6 +93,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
 - [A recovery point older than the quarantine refers to deleted extents](bug-old-recovery-point-refers-to-deleted-extents.md)
 - [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
+- [One DeleteObjects overflowed a small buffer of the change log](bug-one-deletion-request-overflowed-change-buffer.md)
 - [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
 - [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)

@@ -15,7 +15,7 @@ The buffer was written only every 2 s, and nothing slowed its writers.
 
 ## Fix
 
-A buffer that is a quarter full is written at once. Until then, a store delays requests with deletions, and it has at most 512 deletions, or one request, in progress.
+A buffer that is a quarter full is written at once. Until then, a store delays requests with deletions, and it [limits those in progress](bug-one-deletion-request-overflowed-change-buffer.md).
 A backlog that has lasted 10 s delays nothing, because a full cluster needs deletions before its log can be written. Rows with thousands of locators can still overflow the buffer; `undelete` then reports the gap.
 
 ## Test
@@ -24,5 +24,5 @@ A backlog that has lasted 10 s delays nothing, because a full cluster needs dele
 
 ## Cost
 
-Bulk deletions run at the speed of the log. A PUT in the same request to the store waits with them, for at most 0.5 s.
+Bulk deletions run at the speed of the log. A PUT in the same request to the store waits with them; beside bulk deletions, the slowest took 1.35 s.
 When the log stalls with a backlog, deletions can get `SlowDown` for up to 10 s.

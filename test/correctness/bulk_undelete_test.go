@@ -13,17 +13,29 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The deleted rows have 6 MB, and the buffer of unarchived changes holds 4 MiB.
 func TestUndeleteFindsEveryKeyOfABulkDeletion(t *testing.T) {
 	t.Parallel()
+	for _, concurrency := range []int{100, 600} {
+		t.Run(fmt.Sprint("concurrency ", concurrency), func(t *testing.T) { checkBulkUndelete(t, 600, concurrency) })
+	}
+}
+
+func TestUndeleteFindsEveryKeyOfABulkDeletionOfLargeRows(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `undelete found \d+ of 100 keys`, IsIntermittent: true})
+	checkBulkUndelete(t, 100, 100)
+}
+
+func checkBulkUndelete(t *testing.T, keyCount, concurrency int) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount = 600
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		changeKeys := func(interval time.Duration, change func(index.Key, uint64) (index.Released, error)) {
 			var changes errgroup.Group
-			changes.SetLimit(100)
+			changes.SetLimit(concurrency)
 			for number := range keyCount {
 				time.Sleep(interval)
 				changes.Go(func() error {
@@ -34,8 +46,8 @@ func TestUndeleteFindsEveryKeyOfABulkDeletion(t *testing.T) {
 			requireNoError(t, changes.Wait())
 			time.Sleep(maxLostWrites)
 		}
-		changeKeys(20*time.Millisecond, func(key index.Key, epoch uint64) (index.Released, error) {
-			return f.Node(0).Index.Put(t.Context(), key, epoch, &indexpb.Object{ContentType: strings.Repeat("x", 10_000)}, index.Conditions{})
+		changeKeys(12*time.Second/time.Duration(keyCount), func(key index.Key, epoch uint64) (index.Released, error) {
+			return f.Node(0).Index.Put(t.Context(), key, epoch, &indexpb.Object{ContentType: strings.Repeat("x", 6_000_000/keyCount)}, index.Conditions{})
 		})
 		deletionTime := time.Now()
 		time.Sleep(time.Second)

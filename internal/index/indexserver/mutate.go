@@ -44,34 +44,46 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
 		s.countRequest(ctx, shares)
 	}
-	defer s.admitDeletions(ctx, request.Mutations, shares, response)()
-	startTime := time.Now()
-	done, pendingCount := make(chan commandOutcome, len(shares)), 0
-	for _, share := range shares {
-		if s.propose(request, share, response, done) {
-			pendingCount++
-		}
-	}
 	timer := startReplyTimer(ctx)
 	defer timer.Stop()
-	for pendingCount > 0 {
-		select {
-		case finished := <-done:
-			finished.copyResults(response)
-			pendingCount--
-		case <-timer.C:
-			pendingCount = 0
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	for isComplete := true; isComplete && len(shares) > 0; {
+		deferred, release := s.admitDeletions(ctx, request.Mutations, shares, response)
+		startTime := time.Now()
+		isComplete = s.commitShares(ctx, request, shares, response, timer.C)
+		response.CommitLatencyUs = max(response.CommitLatencyUs, uint32(time.Since(startTime).Microseconds()))
+		release()
+		shares = deferred
 	}
-	response.CommitLatencyUs = uint32(time.Since(startTime).Microseconds())
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	s.config.FaultHook.Reach(PointCommitBeforeReply)
 	addRoutes(s, request.Mutations, response)
 	if len(request.Mutations) == 1 {
 		addFollowingRoutes(s.host, indexkey.Span{Start: request.Mutations[0].Key}, response.Results[0], response)
 	}
 	return response, nil
+}
+
+// commitShares proposes shares, and reports whether all their results have arrived before timeout and the end of ctx.
+func (s *Server) commitShares(ctx context.Context, request *indexpb.WriterBatch, shares []*rangeShare, response *indexpb.Response, timeout <-chan time.Time) bool {
+	done, pendingCount := make(chan commandOutcome, len(shares)), 0
+	for _, share := range shares {
+		if s.propose(request, share, response, done) {
+			pendingCount++
+		}
+	}
+	for range pendingCount {
+		select {
+		case finished := <-done:
+			finished.copyResults(response)
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // propose proposes the mutations of share that the range admits, and reports whether there are any.

@@ -117,7 +117,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
 	s.requests.lastTimes = make(map[uint32]time.Time)
-	s.pendingDeletions = semaphore.NewWeighted(maxPendingDeletions)
+	s.pendingDeletions = semaphore.NewWeighted(s.computeDeletionLimit())
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,

@@ -16,6 +16,9 @@ const (
 	maxBacklogDuration = cluster.MaxRecoveryPointAge
 )
 
+// BufferCapacity implements replication.ChangeObserver.
+func (t *tracker) BufferCapacity() int { return t.maxBufferedBytes }
+
 // WaitForBufferSpace implements replication.ChangeObserver.
 func (s *Service) WaitForBufferSpace(ctx context.Context) error {
 	for s.hasRecentBacklog() {
