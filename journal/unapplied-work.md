@@ -30,3 +30,6 @@ These are from its own documents, and were not repeated.
 
 CI refused it twice, each time for one test: first `TestGatewayWithoutWritableGroupDoesNotStopCollection`, and with the faster repair
 `TestRebuildResumesAfterPowerLossOfDestination`.
+
+The first had met a second bug: a maintainer behind a failed link repaired nothing. Without that fix the test failed 6 of 21 runs, and with it none of 80.
+The second was [an error of the test](bug-response-after-simulated-power-loss.md), and not of the repair.
