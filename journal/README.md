@@ -74,6 +74,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`init` overwrote the only `ca.key`](bug-init-replaced-authority-key.md)
 - [A killed node lost its last log lines](bug-killed-node-lost-log-lines.md)
 - [A large map never reaches a node on a slow link](bug-large-map-never-arrives-on-a-slow-link.md)
+- [Large uploads on a narrow link fail a gateway's small requests](bug-large-uploads-fail-small-requests.md)
 - [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
 - [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
@@ -95,6 +96,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
 - [One DeleteObjects overflowed a small buffer of the change log](bug-one-deletion-request-overflowed-change-buffer.md)
 - [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
+- [Reads that overload the drives time out instead of getting `SlowDown`](bug-overloaded-reads-time-out.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
 - [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)
 - [One paused node blocked the changes of `tristore admin`](bug-paused-node-blocks-admin-changes.md)
