@@ -14,8 +14,8 @@ Only an I/O error made a drive [read repairs back](bug-unreadable-drive-is-never
 
 ## Fix
 
-A corrupt block does so too, and the drive fails if the bytes differ from those written. A drive that returns only zeros is not covered,
-because such blocks count as absent.
+A corrupt block does so too, and the drive fails if the bytes differ from those written. Zeros count as absent, and
+needed [another fix](bug-zeroed-drive-is-never-failed.md).
 
 ## Test
 

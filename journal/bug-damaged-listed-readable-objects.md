@@ -6,7 +6,8 @@ By a model that tested drive faults on real processes.
 
 ## Symptom
 
-At a low repair rate its own reads timed out, and it listed those objects as unreadable.
+At a low repair rate its own reads timed out, and it listed those objects as unreadable. After the first fix it still did so
+if any slot of the group was offline, for example while a failed link hid other shards from the serving node.
 
 ## Cause
 
@@ -14,11 +15,12 @@ Every error of a read counted as damage.
 
 ## Fix
 
-Only an undecodable record counts, or one that needs drives that are offline. Any other error fails the command and names the key.
+Only an undecodable record counts, or one that the online drives could not decode even if all of them answered. Any other error
+fails the command and names the key.
 
 ## Test
 
-`TestDamagedFailsIfItsOwnReadsTimeOut`
+`TestDamagedFailsIfItsOwnReadsTimeOut`, `TestDamagedFailsIfAFailedLinkHidesShards`.
 
 ## Cost
 

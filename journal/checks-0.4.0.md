@@ -20,7 +20,6 @@ No such attempt followed these fixes:
 
 These were seen once or only read, and have no test.
 
-- A drive that returns only zeros may never be failed. A rollback in a provisionally sealed extent may wait for the scrub.
 - A leader that restarts without control dates deletions by its own clock, which could hide them from `undelete`.
 - Deletions stop waiting for the change log after 10 s of backlog, even if the log makes progress.
 - The reconciliation of buckets after a recovery may race with DeleteBucket, and `--release` may be accepted before it.
@@ -29,6 +28,5 @@ These were seen once or only read, and have no test.
 - A copy that is taken while its replicas are abandoned would, if restored, forget its rollback.
 - With a hung drive, `recover` restored reads but had not returned after 130 s.
 - `extendTermHistory` may index beyond the log after a snapshot.
-- `damaged` may list readable objects while a link is down and a slot is offline.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.
 - In a container, a mount path with spaces may escape the check for unmounted drives.

@@ -118,3 +118,23 @@ func TestDamagedNamesCurrentNullVersionInVersionedBucket(t *testing.T) {
 		}
 	})
 }
+
+// The serving node reaches five intact shards of "video", and the nodes of site 1 reach nine.
+func TestDamagedFailsIfAFailedLinkHidesShards(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		client := f.NewS3Client(0)
+		client.Put("lost", 1, 2<<20)
+		client.Put("video", 1, 2<<20)
+		shards := f.listShards("video")
+		f.damageShards(shards[:8], func(drive *drivefs.Memory, name string) error { return drive.FlipBit(name, 200_000) })
+		f.client = f.NewAdminClient(f.ListSite(0)[0])
+		f.Kill(f.ListSite(0)[3], f.ListSite(1)[3], f.ListSite(1)[2])
+		time.Sleep(10 * time.Second)
+		f.Network.Partition(f.ListNodeIDs(f.ListSite(0)[0]), f.ListNodeIDs(f.ListSite(2)...))
+		time.Sleep(10 * time.Second)
+		report, err := adminapi.ListDamaged.Call(f.t.Context(), f.client, adminapi.Empty{})
+		if err == nil || !strings.Contains(err.Error(), "cannot tell whether key") {
+			f.t.Errorf("the report is %+v and the error is %v, expected an undecided key", report, err)
+		}
+	})
+}

@@ -123,22 +123,16 @@ func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasT
 		}
 		switch err := s.readRecords(ctx, []*clusterpb.Locator{locator}); {
 		case err == nil || errors.Is(err, extent.ErrExtentDeleted): // The key no longer refers to a deleted extent.
-		case errors.Is(err, format.ErrCorrupt) || errors.Is(err, extent.ErrUnavailable) && s.hasOfflineSlots(locator.ExtentId):
+		case errors.Is(err, format.ErrCorrupt) || errors.Is(err, extent.ErrDrivesOffline):
 			reasons[getRecordID(locator)] = err.Error()
 		default:
-			return nil, fmt.Errorf("cannot tell whether key %q is readable; if repair_bytes_per_second is low, raise it: %w", key.Key, err)
+			return nil, fmt.Errorf("cannot tell whether key %q is readable; restore any failed link, and raise repair_bytes_per_second if it is low: %w", key.Key, err)
 		}
 	}
 	if len(reasons) == 0 {
 		return nil, nil
 	}
 	return s.listObjectFaults(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, func(locator *clusterpb.Locator) string { return reasons[getRecordID(locator)] })
-}
-
-func (s *Service) hasOfflineSlots(extentID uint64) bool {
-	m := s.Control.Map()
-	group := m.Groups[cluster.ExtentGroupID(extentID)]
-	return m.FindOnlineSlots(group).Count() < len(group.GetDriveIds())
 }
 
 // findDamagedExtents returns the extents that may have unreadable records. The value is true if too

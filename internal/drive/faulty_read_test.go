@@ -42,6 +42,15 @@ func TestDriveFailsIfARepairedBlockStaysCorrupt(t *testing.T) {
 	})
 }
 
+func TestDriveFailsIfARepairedBlockStaysZero(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.restartWith(drive.Config{Directories: []drivefs.FS{readHookFS{f.node.Memory, func(data []byte) { clear(data) }}}})
+		f.requireError(f.appendBlocks(0, 1), nil)
+		f.requireError(f.readBlocks(f.shard, 0, 1), drive.ErrAbsent)
+		f.requireError(f.repairBlocks(0, 1), drive.ErrUnavailable)
+	})
+}
+
 func TestHungReadFailsDriveWhoseWritesComplete(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		resumed := make(chan struct{})

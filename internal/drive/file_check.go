@@ -73,13 +73,13 @@ func (w *fileWriter) discardFile(cause error) error {
 	return fmt.Errorf("%w: the file was deleted or modified: %s", ErrAbsent, cause.Error())
 }
 
-// readBack reads the blocks of a repair on a drive that has had a read error or a corrupt block. A write remaps a bad sector, so
-// another error fails the drive. Repair would otherwise count shards that cannot be read.
-func (w *fileWriter) readBack(isRepair bool, firstBlock, endBlock uint32, written [][]byte) error {
-	if !isRepair || !w.drive.hasReadError.Load() {
-		return nil
-	}
+// readBack reads the blocks of a repair. A write remaps a bad sector, so an error or a difference fails the drive.
+// Repair would otherwise count shards that cannot be read.
+func (w *fileWriter) readBack(firstBlock, endBlock uint32, written [][]byte) error {
 	file, err := w.drive.filesystem.Open(w.key.path(), drivefs.ModeRead)
+	if errors.Is(err, fs.ErrNotExist) {
+		return w.discardFile(err)
+	}
 	if err != nil {
 		return err
 	}

@@ -187,6 +187,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 	if err := w.growFile(end, batch[0].class, !batch[0].isRepair); err != nil {
 		return err
 	}
+	previousSize := w.writtenSize
 	w.writtenSize = max(w.writtenSize, end)
 	w.file.SetBlockingWrites(batch[len(batch)-1].prefersLatency)
 	// Stripes are encoded concurrently, so their units arrive in any order. Each contiguous run costs a sync.
@@ -201,8 +202,11 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		if err := w.file.WriteAt(parts, int64(firstBlock)*BlockSize); err != nil {
 			return err
 		}
-		if err := w.readBack(isRepair, firstBlock, nextBlock, parts); err != nil {
-			return err
+		// A repair inside the file replaces blocks that were not valid. Zeros count as absent, and set no hasReadError.
+		if isRepair && (int64(firstBlock)*BlockSize < previousSize || w.drive.hasReadError.Load()) {
+			if err := w.readBack(firstBlock, nextBlock, parts); err != nil {
+				return err
+			}
 		}
 		parts = parts[:0]
 		w.lastWriteEnd, w.firstKnownBlock = nextBlock, min(w.firstKnownBlock, firstBlock)

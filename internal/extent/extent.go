@@ -14,6 +14,7 @@ package extent
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ var (
 	// ErrUnavailable reports that the durability rule cannot be met, or that too few drives answer a
 	// read. The request may be retried later: it maps to SlowDown.
 	ErrUnavailable = errors.New("too few drives are available")
+	// ErrDrivesOffline wraps ErrUnavailable for a read that no node can complete until an offline drive returns.
+	ErrDrivesOffline = fmt.Errorf("%w: needed drives are offline", ErrUnavailable)
 	// ErrNoSpace reports that the drives are full. It maps to SlowDown.
 	ErrNoSpace = errors.New("drives are full")
 	// ErrExtentDeleted reports that the extent was deleted. The caller resolves the key again.

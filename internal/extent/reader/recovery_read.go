@@ -30,6 +30,7 @@ type slotContents struct {
 	states        []drive.BlockStates // By slot, indexed from blocks.Start.
 	unreachable   erasure.SlotSet
 	awaited       erasure.SlotSet // Slots with a former drive that did not answer and has not failed.
+	unresponsive  erasure.SlotSet // Slots with a current or former drive that is online and did not answer.
 	releaseMemory func()
 	// mismatchOffset is the block at which isCodeWord last failed, and starts next, relative to blocks.Start.
 	mismatchOffset uint32
@@ -42,7 +43,7 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 	contents := newSlotContents(extentID, geometry, blocks)
 	byteCount := min(int64(blocks.Count())*drive.BlockSize*int64(geometry.Width()), maxRecoveryBytes)
 	if r.recoveryMemory.Acquire(ctx, byteCount) != nil {
-		contents.unreachable = geometry.Slots()
+		contents.unreachable, contents.unresponsive = geometry.Slots(), geometry.Slots()
 		return contents
 	}
 	contents.releaseMemory = sync.OnceFunc(func() { r.recoveryMemory.Release(byteCount) })
@@ -64,6 +65,7 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 			complete = complete.With(slot)
 		}
 	}
+	contents.unresponsive = contents.unreachable.Intersect(clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(extentID)]))
 	if !geometry.IsDecodable(complete) {
 		contents.addFormerDrives(ctx, r.config.Drives, class, clusterMap, geometry.Slots().Subtract(complete))
 	}
@@ -111,6 +113,9 @@ func (c *slotContents) addFormerDrives(ctx context.Context, drives *drive.Client
 			if int(former.Slot) == slot && !c.addShard(ctx, drives, class, shard) && clusterMap.IsDriveUsable(former.DriveId) {
 				mutex.Lock()
 				c.awaited = c.awaited.With(slot)
+				if clusterMap.IsDriveOnline(former.DriveId) {
+					c.unresponsive = c.unresponsive.With(slot)
+				}
 				mutex.Unlock()
 			}
 		}
@@ -149,8 +154,10 @@ func (c *slotContents) release() {
 // the unreachable slots could make up for that.
 func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, isSufficient func(erasure.SlotSet) bool) error {
 	cause, unreachable := format.ErrCorrupt, c.unreachable.Union(c.awaited)
-	if isSufficient(valid.Union(unreachable)) {
+	if isSufficient(valid.Union(c.unresponsive)) {
 		cause = extent.ErrUnavailable
+	} else if isSufficient(valid.Union(unreachable)) {
+		cause = extent.ErrDrivesOffline
 	}
 	return fmt.Errorf("%w: block %d of geometry %v is valid only in slots %v, and slots %v are unreachable", cause, block, c.geometry, valid, unreachable)
 }

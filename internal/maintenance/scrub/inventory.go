@@ -167,6 +167,7 @@ func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[u
 // probeNewestFiles sets the length to zero for those of a slot's newest files that lack their last block.
 // A file that was open at the time of a rollback includes preallocated space, so its length can equal
 // the sealed one. Each file is probed once after its seal, and the newest again when their drive has returned.
+// That of a provisional seal is never trimmed and has no time of its seal, so every inventory probes it.
 // rows are ordered newest first.
 func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInventory, rows []*clusterpb.Extent, slot int, fileLengths map[uint64]uint32) error {
 	probedSealMs, wasProbed := inventory.probedSealMs[slot]
@@ -175,10 +176,11 @@ func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInvento
 		remainingCount = newestFileCount
 	}
 	for _, row := range rows {
-		if remainingCount <= 0 && (!wasProbed || row.SealedMs <= probedSealMs) {
-			break
+		isDue := fileLengths[row.Id] == row.BlockCount && (remainingCount > 0 || wasProbed && row.SealedMs > probedSealMs)
+		if row.HasProvisionalSeal {
+			isDue = fileLengths[row.Id] >= row.BlockCount && findCompleteSlots(row).Contains(slot)
 		}
-		if fileLengths[row.Id] != row.BlockCount {
+		if !isDue {
 			continue
 		}
 		probeContext, cancel := context.WithTimeout(ctx, windowTimeout)

@@ -27,3 +27,24 @@ func TestFilesOfProvisionalSealAreComparedButNotTrimmed(t *testing.T) {
 		}
 	})
 }
+
+// The preallocated space of the old file makes it at least as long as the provisional seal.
+func TestRollbackInProvisionalSealIsFoundByTheInventory(t *testing.T) {
+	for _, omittedBlockCount := range []uint32{0, 1} {
+		runWithExtent(t, func(t *testing.T, f *fixture) {
+			row := f.getRow()
+			row.State, row.HasProvisionalSeal = clusterpb.Extent_OPEN, true
+			row.ErasedBeforeMs, row.SealedMs = row.SealedMs, 0
+			row.BlockCount -= omittedBlockCount
+			_, err := f.table.UpdateExtent(t.Context(), row)
+			f.requireNoError(err)
+			f.startScrubber()
+			time.Sleep(70 * time.Second)
+			f.requireState(false)
+			f.Nodes[5].Stop()
+			f.Nodes[5].Start(f.oldDisk)
+			time.Sleep(time.Minute)
+			f.requireState(false, 5)
+		})
+	}
+}
