@@ -22,14 +22,10 @@ nodes of every role, so a compromised storage node could have widened a scope.
 A lease on the keys was rejected: it would stop all requests in an outage of control. For the same reason, a gateway
 keeps its keys if every node that it reaches is cut off too, because it observes the same in both cases.
 
-A node without a control replica still accepts withdrawn certificates until its first map. It cannot refuse all peers
-meanwhile, because a recovery of control needs its drives. It would have to store the withdrawals.
-
 ## Test
 
 `TestKeyChangesReachAGatewayThatIsCutOffFromControl` fails without the fix.
-`TestPeerCanRevokeKeysButNotAddOrRestoreThem` covers the merge. `TestStartingNodeRefusesAWithdrawnCertificate` is
-expected to fail.
+`TestPeerCanRevokeKeysButNotAddOrRestoreThem` covers the merge.
 
 ## Cost
 

@@ -28,5 +28,5 @@ received secrets that were created later, and could create an administrator's ke
 ## Limits
 
 SigV4 is symmetric, so a gateway holds every secret, including administrators'. A storage node can delete shards and
-relocate records, which is its job. Replicas trust each other. A node without a control replica knows no withdrawal
-between its start and its first map.
+relocate records, which is its job. Replicas trust each other. A node that is cut off or down during a withdrawal
+learns of it with its next map.

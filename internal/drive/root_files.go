@@ -2,10 +2,29 @@ package drive
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
+
+// WriteRootFile overwrites a file in the root of a drive that need not be open. It refuses the directory
+// unless that holds a drive of nodeID in the cluster clusterID.
+func WriteRootFile(filesystem drivefs.FS, clusterID uint64, nodeID uint32, name string, contents []byte) error {
+	loaded, _, err := loadSuperblock(filesystem)
+	if err != nil {
+		return err
+	}
+	if loaded.clusterID != clusterID || loaded.nodeID != nodeID {
+		return fmt.Errorf("directory %s holds no drive of node %d in cluster %016x", filesystem.Path(), nodeID, clusterID)
+	}
+	return overwriteFile(filesystem, name, contents)
+}
+
+// ReadRootFile returns a file in the root of a drive, with its padding.
+func ReadRootFile(filesystem drivefs.FS, name string) ([]byte, error) {
+	return readWholeFile(filesystem, name)
+}
 
 func readWholeFile(filesystem drivefs.FS, name string) ([]byte, error) {
 	file, err := filesystem.Open(name, drivefs.ModeReadCached)

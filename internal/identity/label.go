@@ -94,9 +94,19 @@ type labelResult struct {
 	err   error
 }
 
+// readFile returns at most maxBytes of a file in the index directory.
+func (r *Resolver) readFile(name string, maxBytes int64) ([]byte, error) {
+	file, err := r.config.FS.Open(r.config.FS.PathJoin(r.config.Directory, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxBytes))
+}
+
 func (r *Resolver) readLabelFile() (label, error) {
 	path := r.config.FS.PathJoin(r.config.Directory, labelFileName)
-	file, err := r.config.FS.Open(path)
+	text, err := r.readFile(labelFileName, maxLabelBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		// A directory that cannot be listed is absent, or fails when it is labeled.
 		if names, _ := r.config.FS.List(r.config.Directory); slices.ContainsFunc(names, drive.IsSuperblockName) {
@@ -104,11 +114,6 @@ func (r *Resolver) readLabelFile() (label, error) {
 		}
 		return label{}, fmt.Errorf("%w: %s does not exist", errNoLabel, path)
 	}
-	if err != nil {
-		return label{}, fmt.Errorf("open %s: %w", path, err)
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxLabelBytes))
 	if err != nil {
 		return label{}, fmt.Errorf("read %s: %w", path, err)
 	}
@@ -119,10 +124,14 @@ func (r *Resolver) readLabelFile() (label, error) {
 	return decoded, nil
 }
 
-// writeLabel replaces the label atomically and durably.
 func (r *Resolver) writeLabel(clusterID uint64, reached stage) error {
+	return r.replaceFile(labelFileName, []byte(label{clusterID: clusterID, nodeID: r.config.NodeID, stage: reached}.encode()))
+}
+
+// replaceFile replaces a file in the index directory atomically and durably.
+func (r *Resolver) replaceFile(name string, contents []byte) error {
 	filesystem, directory := r.config.FS, r.config.Directory
-	path := filesystem.PathJoin(directory, labelFileName)
+	path := filesystem.PathJoin(directory, name)
 	modifiedDirectories := listModifiedDirectories(filesystem, directory)
 	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create %s: %w", directory, err)
@@ -131,7 +140,7 @@ func (r *Resolver) writeLabel(clusterID uint64, reached stage) error {
 	if err != nil {
 		return fmt.Errorf("create %s.tmp: %w", path, err)
 	}
-	_, err = io.WriteString(file, label{clusterID: clusterID, nodeID: r.config.NodeID, stage: reached}.encode())
+	_, err = file.Write(contents)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s.tmp: %w", path, err)
 	}

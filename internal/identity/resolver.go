@@ -82,7 +82,8 @@ type Resolver struct {
 	drives    []*driveProbe
 	getMap    func() *cluster.Map
 	// evidence has the cluster ID of each directory that had one at the start, by path.
-	evidence map[string]uint64
+	evidence        map[string]uint64
+	withdrawalFiles []*withdrawalFile
 
 	// updateToken is held while state or the label is changed. It is no mutex, because I/O happens under it.
 	updateToken      chan struct{}
@@ -115,6 +116,7 @@ func NewResolver(config Config) *Resolver {
 		initial.clusterID = votes.findMajority()
 	}
 	r.state.Store(initial)
+	r.loadWithdrawals()
 	return r
 }
 
@@ -128,6 +130,7 @@ func (r *Resolver) Start(transport *rpc.Transport) {
 	r.goroutines.Go(func() { r.resolveConflict(ctx) })
 	r.goroutines.Go(func() { r.coordinateCreation(ctx) })
 	r.goroutines.Go(func() { r.surveyRegistration(ctx) })
+	r.goroutines.Go(func() { r.saveWithdrawals(ctx) })
 }
 
 // Close stops a started Resolver.

@@ -5,22 +5,33 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestStartingNodeRefusesAWithdrawnCertificate(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "the restarted node answered a removed node"})
 	runFixture(t, func(f *fixture) {
-		requireAdmin(f, adminapi.Remove, adminapi.RemoveRequest{Targets: []string{f.Config.Nodes[gatewayOnly].Name}})
+		removal := adminapi.RemoveRequest{Targets: []string{f.Config.Nodes[gatewayOnly].Name}}
+		requireAdmin(f, adminapi.Remove, removal)
 		time.Sleep(propagationTime)
-		f.Network.Partition(f.ListNodeIDs(storageOnly), f.ListNodeIDs(f.ListNodes()[:gatewayOnly]...))
+		f.Network.Partition(f.ListNodeIDs(storageOnly, indexOnly), f.ListNodeIDs(f.ListNodes()[:gatewayOnly]...))
 		f.restartNode(storageOnly)
+		f.restartNode(indexOnly)
 		time.Sleep(10 * time.Second)
-		_, err := getCachedMapMethod.Call(f.ctx, f.Node(gatewayOnly).Transport, f.Config.Nodes[storageOnly].ID(), rpc.LaneMetadata, &controlpb.MapRequest{})
-		if err == nil {
-			f.t.Error("the restarted node answered a removed node")
+		readMap := func(callerIndex, nodeIndex int) error {
+			_, err := getCachedMapMethod.Call(f.ctx, f.Node(callerIndex).Transport, f.Config.Nodes[nodeIndex].ID(), rpc.LaneMetadata, &controlpb.MapRequest{})
+			return err
 		}
+		for _, nodeIndex := range []int{storageOnly, indexOnly} {
+			f.expectError("the removed node's call to a restarted node", readMap(gatewayOnly, nodeIndex), control.ErrWithdrawn)
+		}
+		f.requireNoError(readMap(indexOnly, storageOnly))
+
+		// The first map replaces the stored withdrawals.
+		requireAdmin(f, adminapi.Activate, adminapi.ActivateRequest{Targets: removal.Targets, RestoreCertificate: true})
+		f.Network.Heal()
+		time.Sleep(10 * time.Second)
+		f.requireNoError(readMap(gatewayOnly, storageOnly))
 	})
 }

@@ -19,11 +19,10 @@ func (c *Client) Authorize(peer rpc.Identity, callers rpc.Callers) error {
 	if peer.NodeID == pki.AdminNodeID {
 		return nil
 	}
-	m := c.getNewestMap()
-	if err := control.CheckMembership(m, peer); err != nil {
+	if err := control.CheckMembership(c.getWithdrawals(), peer); err != nil {
 		return err
 	}
-	if callers&(rpc.AnyNode|c.FindGrantedRoles(m, peer)) == 0 {
+	if callers&(rpc.AnyNode|c.FindGrantedRoles(c.getNewestMap(), peer)) == 0 {
 		return fmt.Errorf("node %d lacks %v: %w", peer.NodeID, callers, control.ErrForbidden)
 	}
 	return nil
@@ -40,6 +39,15 @@ func (c *Client) getNewestMap() *cluster.Map {
 		if replicated := (*readMap)(); replicated.Version > m.Version {
 			return replicated
 		}
+	}
+	return m
+}
+
+// getWithdrawals returns the newest map or, until the node has received one, the withdrawals that it has stored, if those are newer.
+func (c *Client) getWithdrawals() *cluster.Map {
+	m := c.getNewestMap()
+	if c.Map().Version == 0 && c.storedWithdrawals.Version > m.Version {
+		return c.storedWithdrawals
 	}
 	return m
 }

@@ -78,6 +78,8 @@ type Client struct {
 	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.
 	bootTimeNs atomic.Int64
 	seeds      map[uint32]*clusterpb.Node
+	// storedWithdrawals is what the node had stored before its start.
+	storedWithdrawals *cluster.Map
 
 	lifetime   context.Context
 	stop       context.CancelFunc
@@ -150,6 +152,7 @@ func New(config Config) (*Client, error) {
 	}
 	client.currentMap.Store(cluster.NewEmptyMap())
 	config.Identity.SetMapSource(client.getNewestMap)
+	client.storedWithdrawals = config.Identity.BuildStoredWithdrawals()
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
 	}, func() float64 {

@@ -234,7 +234,7 @@ func isPermanentError(err error) bool {
 // recheckWithdrawal fetches the map of sourceID if the local one forbids contact with the leader that sourceID
 // names. A node that missed the activation of that leader could otherwise never learn of it.
 func (c *Client) recheckWithdrawal(leaderID, sourceID uint32) {
-	node := c.getNewestMap().Nodes[leaderID]
+	node := c.getWithdrawals().Nodes[leaderID]
 	if node.GetState() == clusterpb.Node_REMOVED || slices.Contains(node.GetWithdrawnCertificateIds(), node.GetCertificateId()) {
 		c.requestPeerMap(sourceID)
 	}
