@@ -1,4 +1,4 @@
-# `admin buckets` omits delete markers
+# `admin buckets` omitted delete markers
 
 ## Found
 
@@ -14,12 +14,12 @@ The usage of a bucket has no count that includes a current delete marker.
 
 ## Fix
 
-Open. None was attempted.
+The scan counts delete markers, and the command shows them.
 
 ## Test
 
-`TestBucketUsageShowsALoneDeleteMarker`, marked as expected to fail.
+`TestBucketUsageShowsALoneDeleteMarker`
 
 ## Cost
 
-None.
+One more column. During an upgrade, the ranges that a node of 0.3.0 leads count no markers.

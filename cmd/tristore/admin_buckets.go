@@ -16,14 +16,14 @@ func newBucketsCommand(flags *adminFlags) *cobra.Command {
 }
 
 func printBuckets(output io.Writer, list adminapi.BucketList) {
-	rows := newTable(output, "BUCKET", "OWNER", "OBJECTS", "SIZE", "NONCURRENT", "NONCURRENT SIZE", "PARTS SIZE", "AGE")
+	rows := newTable(output, "BUCKET", "OWNER", "OBJECTS", "SIZE", "NONCURRENT", "NONCURRENT SIZE", "MARKERS", "PARTS SIZE", "AGE")
 	for _, bucket := range list.Buckets {
 		age := formatSeconds(bucket.AgeSeconds)
 		if !bucket.Complete {
 			age = "incomplete; repeat the command later"
 		}
 		rows.addRow(bucket.Name, bucket.Owner, bucket.ObjectCount, formatBytes(bucket.ObjectBytes),
-			bucket.NoncurrentCount, formatBytes(bucket.NoncurrentBytes), formatBytes(bucket.PartBytes), age)
+			bucket.NoncurrentCount, formatBytes(bucket.NoncurrentBytes), bucket.DeleteMarkerCount, formatBytes(bucket.PartBytes), age)
 	}
 	rows.flush()
 }

@@ -97,6 +97,7 @@ func describeBucket(entity *clusterpb.Bucket, ranges []*indexpb.RangeUsage) admi
 		bucket.ObjectBytes += usage.GetObjectBytes()
 		bucket.NoncurrentCount += usage.GetNoncurrentCount()
 		bucket.NoncurrentBytes += usage.GetNoncurrentBytes()
+		bucket.DeleteMarkerCount += usage.GetDeleteMarkerCount()
 		bucket.PartBytes += usage.GetPartBytes()
 		bucket.AgeSeconds = max(bucket.AgeSeconds, cluster.Duration(measured.AgeMs).Seconds())
 	}

@@ -25,7 +25,7 @@ func TestUsageScanCountsEachKindOfRowWithAnyPageSize(t *testing.T) {
 		view, err := f.Server(route.LeaderNodeId).Host().ReadLocal(route.RangeId)
 		f.expectSuccess(err)
 		defer view.Close()
-		expected := &indexpb.BucketUsage{ObjectCount: 3, ObjectBytes: 300, NoncurrentCount: 6, NoncurrentBytes: 600, PartBytes: 21}
+		expected := &indexpb.BucketUsage{ObjectCount: 3, ObjectBytes: 300, NoncurrentCount: 6, NoncurrentBytes: 600, DeleteMarkerCount: 1, PartBytes: 21}
 		for _, rowLimit := range []int{1, 2, 100} {
 			scan := rangestate.NewUsageScan(rangestate.GetSpan(view.Descriptor()))
 			for !scan.IsComplete() {

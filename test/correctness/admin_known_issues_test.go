@@ -18,7 +18,6 @@ import (
 
 func TestBucketUsageShowsALoneDeleteMarker(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `every count of a bucket that is not empty is zero`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
@@ -36,8 +35,8 @@ func TestBucketUsageShowsALoneDeleteMarker(t *testing.T) {
 			}
 			return nil
 		})
-		if usage == (adminapi.Bucket{Name: usage.Name, Owner: usage.Owner, Complete: true}) {
-			t.Error("every count of a bucket that is not empty is zero")
+		if usage != (adminapi.Bucket{Name: usage.Name, Owner: usage.Owner, DeleteMarkerCount: 1, Complete: true}) {
+			t.Errorf("the usage is %+v, expected one delete marker", usage)
 		}
 	})
 }

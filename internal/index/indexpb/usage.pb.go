@@ -136,14 +136,15 @@ func (x *RangeUsage) GetBuckets() map[uint64]*BucketUsage {
 }
 
 type BucketUsage struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ObjectCount     uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	ObjectBytes     uint64                 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
-	NoncurrentCount uint64                 `protobuf:"varint,3,opt,name=noncurrent_count,json=noncurrentCount,proto3" json:"noncurrent_count,omitempty"` // Without delete markers.
-	NoncurrentBytes uint64                 `protobuf:"varint,4,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
-	PartBytes       uint64                 `protobuf:"varint,5,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"` // Of incomplete multipart uploads.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount       uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ObjectBytes       uint64                 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	NoncurrentCount   uint64                 `protobuf:"varint,3,opt,name=noncurrent_count,json=noncurrentCount,proto3" json:"noncurrent_count,omitempty"` // Without delete markers.
+	NoncurrentBytes   uint64                 `protobuf:"varint,4,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
+	PartBytes         uint64                 `protobuf:"varint,5,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`                           // Of incomplete multipart uploads.
+	DeleteMarkerCount uint64                 `protobuf:"varint,6,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"` // Release 0.3.0 does not report it.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BucketUsage) Reset() {
@@ -211,6 +212,13 @@ func (x *BucketUsage) GetPartBytes() uint64 {
 	return 0
 }
 
+func (x *BucketUsage) GetDeleteMarkerCount() uint64 {
+	if x != nil {
+		return x.DeleteMarkerCount
+	}
+	return 0
+}
+
 var File_internal_index_indexpb_usage_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_usage_proto_rawDesc = "" +
@@ -226,14 +234,15 @@ const file_internal_index_indexpb_usage_proto_rawDesc = "" +
 	"\abuckets\x18\x04 \x03(\v2'.tristore.index.RangeUsage.BucketsEntryR\abuckets\x1aW\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tristore.index.BucketUsageR\x05value:\x028\x01\"\xc8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tristore.index.BucketUsageR\x05value:\x028\x01\"\xf8\x01\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12)\n" +
 	"\x10noncurrent_count\x18\x03 \x01(\x04R\x0fnoncurrentCount\x12)\n" +
 	"\x10noncurrent_bytes\x18\x04 \x01(\x04R\x0fnoncurrentBytes\x12\x1d\n" +
 	"\n" +
-	"part_bytes\x18\x05 \x01(\x04R\tpartBytesB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
+	"part_bytes\x18\x05 \x01(\x04R\tpartBytes\x12.\n" +
+	"\x13delete_marker_count\x18\x06 \x01(\x04R\x11deleteMarkerCountB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
 var (
 	file_internal_index_indexpb_usage_proto_rawDescOnce sync.Once

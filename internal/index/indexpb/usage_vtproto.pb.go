@@ -86,6 +86,7 @@ func (m *BucketUsage) CloneVT() *BucketUsage {
 	r.NoncurrentCount = m.NoncurrentCount
 	r.NoncurrentBytes = m.NoncurrentBytes
 	r.PartBytes = m.PartBytes
+	r.DeleteMarkerCount = m.DeleteMarkerCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -194,6 +195,9 @@ func (this *BucketUsage) EqualVT(that *BucketUsage) bool {
 		return false
 	}
 	if this.PartBytes != that.PartBytes {
+		return false
+	}
+	if this.DeleteMarkerCount != that.DeleteMarkerCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -353,6 +357,11 @@ func (m *BucketUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeleteMarkerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteMarkerCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PartBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartBytes))
 		i--
@@ -451,6 +460,9 @@ func (m *BucketUsage) SizeVT() (n int) {
 	}
 	if m.PartBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartBytes))
+	}
+	if m.DeleteMarkerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteMarkerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -914,6 +926,25 @@ func (m *BucketUsage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteMarkerCount", wireType)
+			}
+			m.DeleteMarkerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeleteMarkerCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

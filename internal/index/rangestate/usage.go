@@ -16,7 +16,7 @@ type UsageScan struct {
 	remainingSpans []replication.Span
 }
 
-// NewUsageScan returns a scan of the objects, noncurrent versions and parts of keys.
+// NewUsageScan returns a scan of the objects, noncurrent versions, delete markers and parts of keys.
 func NewUsageScan(keys indexkey.Span) *UsageScan {
 	scan := &UsageScan{Buckets: map[uint64]*indexpb.BucketUsage{}}
 	for _, kind := range locatorRowKinds {
@@ -66,10 +66,14 @@ func (s *UsageScan) addRow(rowKey, row []byte) error {
 		usage.ObjectBytes += size
 	case prefixHistory:
 		var version indexpb.Object
-		if err := indexpb.DecodeRow(row, &version); err != nil || version.IsDeleteMarker {
+		if err := indexpb.DecodeRow(row, &version); err != nil {
 			return err
 		}
 		usage := s.findBucket(parseTerminatedKey(rowKey))
+		if version.IsDeleteMarker {
+			usage.DeleteMarkerCount++
+			return nil
+		}
 		usage.NoncurrentCount++
 		usage.NoncurrentBytes += version.Size
 	case prefixUpload:
