@@ -14,12 +14,13 @@ XML 1.0 forbids those characters, and Go's decoder refuses them.
 
 ## Fix
 
-Open, and not attempted.
+None, because it is no bug: Amazon S3 gives the same answer ([boto3](https://github.com/boto/boto3/issues/2005), [Java SDK](https://github.com/aws/aws-sdk-java/issues/333)).
+The refusal has no effect, and the manual names the remedy.
 
 ## Test
 
-`TestScript/delete_objects_refuses_listed_key`, which is expected to fail.
+None.
 
 ## Cost
 
-None yet.
+None.
