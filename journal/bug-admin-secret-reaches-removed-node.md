@@ -1,4 +1,4 @@
-# `tristore admin` sends its secret key to a removed node
+# `tristore admin` sent its secret key to a removed node
 
 ## Found
 
@@ -14,12 +14,16 @@ Every request carries the key, and the client cannot learn of a removal before i
 
 ## Fix
 
-Open. None was attempted. It needs an authentication that does not reveal the secret.
+The probe carries no credentials. Before it sends any to a node, the client reads the public list of admin addresses from up to eight other nodes,
+and skips the node if the first list omits it. A removed node no longer serves that list.
+
+If no other node answers, the client still uses the node. Two removed nodes with modified binaries could also vouch for each other.
+A challenge in place of the secret would close both, but nodes of 0.3.0 could not answer it during an upgrade.
 
 ## Test
 
-`TestAdminClientSendsNoSecretToARemovedNode`, marked as expected to fail.
+`TestAdminClientSendsNoSecretToARemovedNode`
 
 ## Cost
 
-None.
+Up to eight concurrent requests before each call, and up to 3 s if all of those nodes hang.

@@ -27,7 +27,7 @@ import (
 // Paths of the admin listener. Metrics, their targets and the two probes need no credentials.
 const (
 	MetricsPath       = "/metrics"
-	ScrapeTargetsPath = "/metrics/targets"
+	ScrapeTargetsPath = adminapi.ScrapeTargetsPath
 	LivenessPath      = adminapi.LivenessPath
 	ReadinessPath     = "/readyz"
 	// SessionPath signs in with POST, signs out with DELETE, and names the node with GET.

@@ -43,6 +43,9 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 		if position < len(client.URLs)-1 {
 			err = client.probeListener(ctx, url)
 		}
+		if err == nil {
+			err = client.checkMembership(ctx, position)
+		}
 		mayTryNext := true
 		if err == nil {
 			mayTryNext, err = client.send(ctx, e.Method, url+PathPrefix+e.Path, body, &response)
@@ -60,13 +63,21 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 func (c *Client) probeListener(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	response, err := c.executeRequest(ctx, http.MethodGet, url+LivenessPath, nil)
+	response, err := c.sendAnonymousRequest(ctx, url+LivenessPath)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
 	return err
+}
+
+func (c *Client) sendAnonymousRequest(ctx context.Context, url string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, fmt.Errorf("build the request for %s: %w", url, err)
+	}
+	return c.HTTP.Do(request)
 }
 
 func (c *Client) executeRequest(ctx context.Context, method, url string, body []byte) (*http.Response, error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestBucketUsageShowsALoneDeleteMarker(t *testing.T) {
@@ -44,7 +43,6 @@ func TestBucketUsageShowsALoneDeleteMarker(t *testing.T) {
 // The removed node still runs, and is still the first one of the client's cluster file.
 func TestAdminClientSendsNoSecretToARemovedNode(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the client sent its secret key to the removed node`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl, controlRole)
 		voters := f.listReplicaHolders(node.ControlStoreDirectory)
