@@ -54,8 +54,9 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		{"stauts", nil, "", 1},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if _, secret, _ := r.BasicAuth(); secret != "secret" || json.NewEncoder(w).Encode(test.response) != nil {
-				t.Errorf("%s: the secret is %q, or the response failed", test.arguments, secret)
+			isAPIRequest := strings.HasPrefix(r.URL.Path, adminapi.PathPrefix)
+			if _, secret, _ := r.BasicAuth(); (secret == "secret") != isAPIRequest || isAPIRequest && json.NewEncoder(w).Encode(test.response) != nil {
+				t.Errorf("%s: the secret for %s is %q, or the response failed", test.arguments, r.URL.Path, secret)
 			}
 		}))
 		output, exitCode, err := executeCommand(append([]string{"admin", "--endpoint", startingNode.URL + "," + server.URL}, strings.Fields(test.arguments)...)...)
