@@ -22,6 +22,12 @@ func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
 }
 
+// NeedsMapFence reports whether the online drives of group are too few for a fence that allows for a rollback, so that
+// the maps of their nodes must hold it too.
+func (m *Map) NeedsMapFence(group *clusterpb.Group) bool {
+	return m.Supports(release.Release040) && !erasure.IsGroupFenced(len(group.DriveIds), m.FindOnlineSlots(group))
+}
+
 // ListWriteGeometries returns the geometries that the cluster version allows for a new extent in a group
 // of width slots, in order of preference. The first uses all sites.
 func (m *Map) ListWriteGeometries(width int) []erasure.Geometry {

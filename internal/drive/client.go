@@ -224,6 +224,14 @@ func (c *Client) FenceGroup(ctx context.Context, address Address, groupID uint32
 	return err
 }
 
+// FenceGroupInMap is FenceGroup for a generation that control has committed. The node's map then enforces the
+// fence too, so it survives a rollback of the drive. It needs release.Release040.
+func (c *Client) FenceGroupInMap(ctx context.Context, address Address, groupID uint32, generation uint64) error {
+	request := &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID, Generation: generation, RequiresMap: true}
+	_, err := fenceGroupMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneData, request)
+	return err
+}
+
 // Trim releases the space after the first blockCount blocks, the length that control recorded in the
 // seal. It never extends a file, deletes it if blockCount is zero, and succeeds if there is none.
 func (c *Client) Trim(ctx context.Context, shard Shard, blockCount uint32) error {

@@ -16,7 +16,7 @@ import (
 // mapRefreshTimeout bounds the wait of an append for the map that has its group.
 const mapRefreshTimeout = 2 * time.Second
 
-// handleFenceGroup fences a drive. For one that is not open, the node's map takes the place of the
+// handleFenceGroup fences a drive. For one that is not open or has no space, the node's map takes the place of the
 // superblock: checkMapGeneration enforces it if the drive returns to this process, and a later process
 // reads the committed map before it opens any drive.
 func (s *Service) handleFenceGroup(ctx context.Context, request *drivepb.GroupRequest) (*rpc.Empty, error) {
@@ -27,13 +27,13 @@ func (s *Service) handleFenceGroup(ctx context.Context, request *drivepb.GroupRe
 	wasInMap := isInMap()
 	target, err := s.findDrive(request.DriveId)
 	switch {
-	case err == nil && !target.isQuiescent():
-		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation)
+	case err == nil && !target.isQuiescent() && (wasInMap || !request.RequiresMap):
+		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation, wasInMap)
 	case wasInMap:
 		return &rpc.Empty{}, nil
 	}
 	if _, err := s.config.Source.RefreshMap(ctx); err != nil || !isInMap() {
-		return nil, errors.Join(fmt.Errorf("%w: drive %016x is closed, and the map lacks generation %d of group %d",
+		return nil, errors.Join(fmt.Errorf("%w: the fence of drive %016x needs generation %d of group %d, which the map lacks",
 			ErrUnavailable, request.DriveId, request.Generation, request.GroupId), err)
 	}
 	return s.handleFenceGroup(ctx, request)
@@ -112,7 +112,7 @@ func (d *drive) raiseGroupFenceLocked(groupID uint32, generation uint64) {
 	d.fences.Sequence++
 }
 
-func (d *drive) fenceGroup(groupID uint32, generation uint64) error {
+func (d *drive) fenceGroup(groupID uint32, generation uint64, isInMap bool) error {
 	var keys []fileKey
 	clusterMap := d.config.Source.Map()
 	d.mutex.Lock()
@@ -131,7 +131,7 @@ func (d *drive) fenceGroup(groupID uint32, generation uint64) error {
 		}
 	}
 	d.mutex.Unlock()
-	if err := d.persistFences(); err != nil {
+	if err := d.persistFences(); err != nil && (!isInMap || !errors.Is(err, ErrNoSpace)) {
 		return err
 	}
 	for _, key := range keys {

@@ -56,3 +56,8 @@ func IsGroupFenced(width int, fenced SlotSet) bool {
 	}
 	return true
 }
+
+// IsGroupBlocked is IsGroupFenced for fences that a rollback cannot remove.
+func IsGroupBlocked(width int, fenced SlotSet) bool {
+	return !slices.ContainsFunc(GroupGeometries(width), func(geometry Geometry) bool { return geometry.IsDurable(geometry.Slots().Subtract(fenced)) })
+}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The two remaining drives of the site are too few to fence a 6+6 group without the failed ones.
@@ -49,9 +48,8 @@ func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 	})
 }
 
-// Six slots are online, which decode the extent but do not fence its group. The running machines have spare drives.
+// Six slots are online, which decode the extent, and fence its group only through the maps of their nodes. The running machines have spare drives.
 func TestTwoMachinesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the extent has 6 online shards, expected 8`})
 	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
 		f.putObject("key", generateBytes(1, 200_000))
 		extentID, client := f.getFirstLocator("key").ExtentId, f.Node(0).Control
@@ -72,4 +70,28 @@ func TestTwoMachinesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 			t.Errorf("the extent has %d online shards, expected 8", shardCount)
 		}
 	}, "rebuild_delay=10s")
+}
+
+// The writer is in the dark site, and leaves its extent open.
+func TestOpenExtentIsRebuiltWithoutASiteAndTwoMachines(t *testing.T) {
+	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
+		data := generateBytes(1, 200_000)
+		requireError(t, f.putThrough(f.Node(f.ListSite(2)[0]).Store, "key", data), nil)
+		extentID, client := f.getFirstLocator("key").ExtentId, f.Node(0).Control
+		f.Kill(append(f.ListSite(2), f.ListSite(1)[2:]...)...)
+		f.WaitUntil(func() error {
+			row, err := client.GetExtent(t.Context(), extentID)
+			online := client.Map().FindOnlineSlots(client.Map().Groups[cluster.ExtentGroupID(extentID)])
+			if err != nil || !row.HasProvisionalSeal || online.Subtract(row.MissingSlots()).Count() != 8 {
+				return errors.Join(fmt.Errorf("slots %v are online, and the row is %v", online, row), err)
+			}
+			return nil
+		})
+		for _, nodeIndex := range f.ListSite(0)[2:] {
+			for _, disk := range f.Disks(nodeIndex).Drives {
+				disk.Empty()
+			}
+		}
+		f.requireContent(0, "key", data)
+	}, "rebuild_delay=10s", "extent_max_age=10m")
 }

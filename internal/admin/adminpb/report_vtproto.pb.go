@@ -27,19 +27,11 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 		return (*StoreStatus)(nil)
 	}
 	r := new(StoreStatus)
+	r.Report = m.Report.CloneVT()
 	r.Usage = m.Usage.CloneVT()
 	r.IsStopping = m.IsStopping
 	r.LeaderRecoveryLagMs = m.LeaderRecoveryLagMs
 	r.ReplicaRecoveryLagMs = m.ReplicaRecoveryLagMs
-	if rhs := m.Report; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.StoreReport
-		}); ok {
-			r.Report = vtpb.CloneVT()
-		} else {
-			r.Report = proto.Clone(rhs).(*replicationpb.StoreReport)
-		}
-	}
 	if rhs := m.SilentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -109,13 +101,7 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Report).(interface {
-		EqualVT(*replicationpb.StoreReport) bool
-	}); ok {
-		if !equal.EqualVT(that.Report) {
-			return false
-		}
-	} else if !proto.Equal(this.Report, that.Report) {
+	if !this.Report.EqualVT(that.Report) {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
@@ -292,24 +278,12 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 	}
 	if m.Report != nil {
-		if vtmsg, ok := interface{}(m.Report).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Report)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -437,13 +411,7 @@ func (m *StoreStatus) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Report != nil {
-		if size, ok := interface{}(m.Report).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Report)
-		}
+		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Usage != nil {
@@ -571,16 +539,8 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 			if m.Report == nil {
 				m.Report = &replicationpb.StoreReport{}
 			}
-			if unmarshal, ok := interface{}(m.Report).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Report); err != nil {
-					return err
-				}
+			if err := m.Report.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:

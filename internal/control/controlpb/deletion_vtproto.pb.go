@@ -50,25 +50,15 @@ func (m *DeletionState) CloneVT() *DeletionState {
 		return (*DeletionState)(nil)
 	}
 	r := new(DeletionState)
+	r.Group = m.Group.CloneVT()
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
 	r.LastBucketId = m.LastBucketId
-	if rhs := m.Group; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Group }); ok {
-			r.Group = vtpb.CloneVT()
-		} else {
-			r.Group = proto.Clone(rhs).(*clusterpb.Group)
-		}
-	}
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
 	}
@@ -123,11 +113,7 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Group).(interface{ EqualVT(*clusterpb.Group) bool }); ok {
-		if !equal.EqualVT(that.Group) {
-			return false
-		}
-	} else if !proto.Equal(this.Group, that.Group) {
+	if !this.Group.EqualVT(that.Group) {
 		return false
 	}
 	if len(this.Extents) != len(that.Extents) {
@@ -142,11 +128,7 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -290,47 +272,23 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Extents[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.Group != nil {
-		if vtmsg, ok := interface{}(m.Group).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Group)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			i--
+			dAtA[i] = 0x12
 		}
+	}
+	if m.Group != nil {
+		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -366,24 +324,12 @@ func (m *DeletionState) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Group != nil {
-		if size, ok := interface{}(m.Group).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Group)
-		}
+		l = m.Group.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -617,16 +563,8 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 			if m.Group == nil {
 				m.Group = &clusterpb.Group{}
 			}
-			if unmarshal, ok := interface{}(m.Group).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Group); err != nil {
-					return err
-				}
+			if err := m.Group.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -659,16 +597,8 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
-					return err
-				}
+			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:

@@ -97,11 +97,12 @@ func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterp
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed
 // drives, which count if the online slots can rebuild them in either three-site code.
 func (o *Observation) canFenceGroup(group *clusterpb.Group, online erasure.SlotSet) bool {
-	responding := online
-	if erasure.DefaultGeometry(len(group.DriveIds)).WithoutLocalParity().IsDecodable(online) {
-		responding = cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
+	width := len(group.DriveIds)
+	if !erasure.DefaultGeometry(width).WithoutLocalParity().IsDecodable(online) {
+		return erasure.IsGroupFenced(width, online)
 	}
-	return erasure.IsGroupFenced(len(group.DriveIds), responding)
+	responding := cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
+	return erasure.IsGroupFenced(width, responding) || o.Map.NeedsMapFence(group) && erasure.IsGroupBlocked(width, responding)
 }
 
 // findLostDrives returns the drives whose slots should be rebuilt elsewhere.

@@ -228,10 +228,12 @@ func (x *FileLength) GetBlockCount() uint32 {
 
 // GroupRequest is the request of the methods on a group or a whole drive.
 type GroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DriveId       uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
-	GroupId       uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DriveId    uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
+	GroupId    uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A fence succeeds only once the node's map has the generation too. It needs release.Release040.
+	RequiresMap   bool `protobuf:"varint,4,opt,name=requires_map,json=requiresMap,proto3" json:"requires_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *GroupRequest) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GroupRequest) GetRequiresMap() bool {
+	if x != nil {
+		return x.RequiresMap
+	}
+	return false
 }
 
 type ShardFileList struct {
@@ -460,13 +469,14 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
 	"FileLength\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\rR\n" +
-	"blockCount\"d\n" +
+	"blockCount\"\x87\x01\n" +
 	"\fGroupRequest\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"@\n" +
+	"generation\x12!\n" +
+	"\frequires_map\x18\x04 \x01(\bR\vrequiresMap\"@\n" +
 	"\rShardFileList\x12/\n" +
 	"\x05files\x18\x01 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\"]\n" +
 	"\tShardFile\x12\x1b\n" +

@@ -92,6 +92,7 @@ func (m *GroupRequest) CloneVT() *GroupRequest {
 	r.DriveId = m.DriveId
 	r.GroupId = m.GroupId
 	r.Generation = m.Generation
+	r.RequiresMap = m.RequiresMap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +264,9 @@ func (this *GroupRequest) EqualVT(that *GroupRequest) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.RequiresMap != that.RequiresMap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -561,6 +565,16 @@ func (m *GroupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresMap {
+		i--
+		if m.RequiresMap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -808,6 +822,9 @@ func (m *GroupRequest) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.RequiresMap {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1322,6 +1339,26 @@ func (m *GroupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

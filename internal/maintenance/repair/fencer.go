@@ -29,7 +29,8 @@ func NewGroupFencer(drives *drive.Client, source cluster.Source) *GroupFencer {
 }
 
 // FenceGroup fences every drive of group whose node is reachable at group.Generation. It returns nil only
-// if no append of an older generation can be acknowledged any more, even if one drive loses its fence.
+// if no append of an older generation can be acknowledged any more, even if one drive is rolled back.
+// If the online drives are too few to allow for the loss of a fence, their nodes' maps must hold it too.
 func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
@@ -39,17 +40,21 @@ func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) er
 	}
 	clusterMap, width := f.source.Map(), len(group.DriveIds)
 	results := make(chan result, width)
+	fenceDrive, isSufficient := f.drives.FenceGroup, erasure.IsGroupFenced
+	if clusterMap.NeedsMapFence(group) {
+		fenceDrive, isSufficient = f.drives.FenceGroupInMap, erasure.IsGroupBlocked
+	}
 	var awaited, fenced erasure.SlotSet
 	for slot, driveID := range group.DriveIds {
 		address := drive.LocateDrive(clusterMap, driveID)
 		if clusterMap.IsDriveOnline(driveID) && f.drives.IsReachable(address.NodeID) {
 			awaited = awaited.With(slot)
 		}
-		go func() { results <- result{slot, f.drives.FenceGroup(ctx, address, group.Id, group.Generation)} }()
+		go func() { results <- result{slot, fenceDrive(ctx, address, group.Id, group.Generation)} }()
 	}
 	var lastErr error
 	gracePeriod := time.After(fenceGracePeriod)
-	for responseCount := 0; !awaited.IsEmpty() || !erasure.IsGroupFenced(width, fenced); {
+	for responseCount := 0; !awaited.IsEmpty() || !isSufficient(width, fenced); {
 		if responseCount == width {
 			return fmt.Errorf("fence group %d at generation %d: slots %v of %d are too few: %w", group.Id, group.Generation, fenced, width, lastErr)
 		}

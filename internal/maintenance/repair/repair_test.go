@@ -333,6 +333,34 @@ func TestGroupFenceNeedsEnoughDrivesAndDoesNotWaitForUnavailableSite(t *testing.
 	})
 }
 
+func TestSixDrivesFenceAGroupOnlyThroughTheMapsOfTheirNodes(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		fencer := NewGroupFencer(f.Client, f.Source)
+		stopNode := func(nodeID uint32) {
+			node := f.Source.Map().Nodes[nodeID].CloneVT()
+			node.Down = true
+			f.Source.Update(&clusterpb.MapUpdate{Nodes: []*clusterpb.Node{node}})
+			f.Network.Isolate(nodeID)
+		}
+		for _, nodeID := range []uint32{3, 6, 9, 12, 1, 4} {
+			stopNode(nodeID)
+		}
+		uncommitted := f.Source.Map().Groups[1].CloneVT()
+		uncommitted.Generation++
+		if fencer.FenceGroup(f.Context(), uncommitted) == nil {
+			f.Error("fence succeeded although the rollback of one drive would void it")
+		}
+		group := f.modifyGroup(1, func(group *clusterpb.Group) { group.Generation++ })
+		if err := fencer.FenceGroup(f.Context(), group); err != nil {
+			f.Errorf("fence without a site and two drives: %v", err)
+		}
+		stopNode(7)
+		if fencer.FenceGroup(f.Context(), group) == nil {
+			f.Error("fence succeeded although a two-site writer can avoid every fenced drive")
+		}
+	})
+}
+
 func TestShardsOfFormerDrivesAreRestoredWhenTooFewOthersRemain(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 3_000_000, 3_000_000, 3_000_000)

@@ -84,27 +84,13 @@ func (m *Survivor) CloneVT() *Survivor {
 		return (*Survivor)(nil)
 	}
 	r := new(Survivor)
+	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
+	r.Position = m.Position.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
 	r.IsAbandoned = m.IsAbandoned
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
-	if rhs := m.GroupDescriptor; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.Descriptor
-		}); ok {
-			r.GroupDescriptor = vtpb.CloneVT()
-		} else {
-			r.GroupDescriptor = proto.Clone(rhs).(*replicationpb.Descriptor)
-		}
-	}
-	if rhs := m.Position; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.Position }); ok {
-			r.Position = vtpb.CloneVT()
-		} else {
-			r.Position = proto.Clone(rhs).(*backuppb.Position)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -125,11 +111,7 @@ func (m *AbandonRequest) CloneVT() *AbandonRequest {
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*backuppb.KeySpan, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *backuppb.KeySpan }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*backuppb.KeySpan)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Spans = tmpContainer
 	}
@@ -202,43 +184,19 @@ func (m *Base) CloneVT() *Base {
 		return (*Base)(nil)
 	}
 	r := new(Base)
+	r.Span = m.Span.CloneVT()
+	r.Position = m.Position.CloneVT()
 	r.CellId = m.CellId
+	r.Checkpoint = m.Checkpoint.CloneVT()
 	r.SurvivorNodeId = m.SurvivorNodeId
 	r.SurvivorGroupId = m.SurvivorGroupId
 	r.ReplayFromMs = m.ReplayFromMs
 	r.IgnoresLog = m.IgnoresLog
-	if rhs := m.Span; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.KeySpan }); ok {
-			r.Span = vtpb.CloneVT()
-		} else {
-			r.Span = proto.Clone(rhs).(*backuppb.KeySpan)
-		}
-	}
-	if rhs := m.Position; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.Position }); ok {
-			r.Position = vtpb.CloneVT()
-		} else {
-			r.Position = proto.Clone(rhs).(*backuppb.Position)
-		}
-	}
-	if rhs := m.Checkpoint; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.Manifest }); ok {
-			r.Checkpoint = vtpb.CloneVT()
-		} else {
-			r.Checkpoint = proto.Clone(rhs).(*backuppb.Manifest)
-		}
-	}
+	r.RequiredPosition = m.RequiredPosition.CloneVT()
 	if rhs := m.WitnessNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WitnessNodeIds = tmpContainer
-	}
-	if rhs := m.RequiredPosition; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.Position }); ok {
-			r.RequiredPosition = vtpb.CloneVT()
-		} else {
-			r.RequiredPosition = proto.Clone(rhs).(*backuppb.Position)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -278,17 +236,10 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	}
 	r := new(RestoreRequest)
 	r.Store = m.Store
+	r.Template = m.Template.CloneVT()
 	r.EpochFloor = m.EpochFloor
+	r.ReplacementKey = m.ReplacementKey.CloneVT()
 	r.IsDryRun = m.IsDryRun
-	if rhs := m.Template; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.Descriptor
-		}); ok {
-			r.Template = vtpb.CloneVT()
-		} else {
-			r.Template = proto.Clone(rhs).(*replicationpb.Descriptor)
-		}
-	}
 	if rhs := m.Bases; rhs != nil {
 		tmpContainer := make([]*Base, len(rhs))
 		for k, v := range rhs {
@@ -299,22 +250,14 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*clusterpb.Node, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Node }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Node)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.StorageNodes = tmpContainer
 	}
 	if rhs := m.PlacementGroups; rhs != nil {
 		tmpContainer := make([]*clusterpb.Group, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Group }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Group)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.PlacementGroups = tmpContainer
 	}
@@ -322,13 +265,6 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedDriveIds = tmpContainer
-	}
-	if rhs := m.ReplacementKey; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.AccessKey }); ok {
-			r.ReplacementKey = vtpb.CloneVT()
-		} else {
-			r.ReplacementKey = proto.Clone(rhs).(*clusterpb.AccessKey)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -353,22 +289,14 @@ func (m *RestoreResponse) CloneVT() *RestoreResponse {
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*backuppb.KeySpan, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *backuppb.KeySpan }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*backuppb.KeySpan)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Gaps = tmpContainer
 	}
 	if rhs := m.GapIntervals; rhs != nil {
 		tmpContainer := make([]*backuppb.Gap, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *backuppb.Gap }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*backuppb.Gap)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.GapIntervals = tmpContainer
 	}
@@ -395,13 +323,7 @@ func (m *SurvivorRequest) CloneVT() *SurvivorRequest {
 	r := new(SurvivorRequest)
 	r.Store = m.Store
 	r.GroupId = m.GroupId
-	if rhs := m.Position; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.Position }); ok {
-			r.Position = vtpb.CloneVT()
-		} else {
-			r.Position = proto.Clone(rhs).(*backuppb.Position)
-		}
-	}
+	r.Position = m.Position.CloneVT()
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -595,20 +517,10 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.GroupDescriptor).(interface {
-		EqualVT(*replicationpb.Descriptor) bool
-	}); ok {
-		if !equal.EqualVT(that.GroupDescriptor) {
-			return false
-		}
-	} else if !proto.Equal(this.GroupDescriptor, that.GroupDescriptor) {
+	if !this.GroupDescriptor.EqualVT(that.GroupDescriptor) {
 		return false
 	}
-	if equal, ok := interface{}(this.Position).(interface{ EqualVT(*backuppb.Position) bool }); ok {
-		if !equal.EqualVT(that.Position) {
-			return false
-		}
-	} else if !proto.Equal(this.Position, that.Position) {
+	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
 	if this.IsLeader != that.IsLeader {
@@ -657,11 +569,7 @@ func (this *AbandonRequest) EqualVT(that *AbandonRequest) bool {
 			if q == nil {
 				q = &backuppb.KeySpan{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*backuppb.KeySpan) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -745,28 +653,16 @@ func (this *Base) EqualVT(that *Base) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Span).(interface{ EqualVT(*backuppb.KeySpan) bool }); ok {
-		if !equal.EqualVT(that.Span) {
-			return false
-		}
-	} else if !proto.Equal(this.Span, that.Span) {
+	if !this.Span.EqualVT(that.Span) {
 		return false
 	}
-	if equal, ok := interface{}(this.Position).(interface{ EqualVT(*backuppb.Position) bool }); ok {
-		if !equal.EqualVT(that.Position) {
-			return false
-		}
-	} else if !proto.Equal(this.Position, that.Position) {
+	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
 	if this.CellId != that.CellId {
 		return false
 	}
-	if equal, ok := interface{}(this.Checkpoint).(interface{ EqualVT(*backuppb.Manifest) bool }); ok {
-		if !equal.EqualVT(that.Checkpoint) {
-			return false
-		}
-	} else if !proto.Equal(this.Checkpoint, that.Checkpoint) {
+	if !this.Checkpoint.EqualVT(that.Checkpoint) {
 		return false
 	}
 	if this.SurvivorNodeId != that.SurvivorNodeId {
@@ -790,11 +686,7 @@ func (this *Base) EqualVT(that *Base) bool {
 			return false
 		}
 	}
-	if equal, ok := interface{}(this.RequiredPosition).(interface{ EqualVT(*backuppb.Position) bool }); ok {
-		if !equal.EqualVT(that.RequiredPosition) {
-			return false
-		}
-	} else if !proto.Equal(this.RequiredPosition, that.RequiredPosition) {
+	if !this.RequiredPosition.EqualVT(that.RequiredPosition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -841,13 +733,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if this.Store != that.Store {
 		return false
 	}
-	if equal, ok := interface{}(this.Template).(interface {
-		EqualVT(*replicationpb.Descriptor) bool
-	}); ok {
-		if !equal.EqualVT(that.Template) {
-			return false
-		}
-	} else if !proto.Equal(this.Template, that.Template) {
+	if !this.Template.EqualVT(that.Template) {
 		return false
 	}
 	if len(this.Bases) != len(that.Bases) {
@@ -882,11 +768,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Node{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Node) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -903,11 +785,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Group{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Group) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -921,13 +799,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			return false
 		}
 	}
-	if equal, ok := interface{}(this.ReplacementKey).(interface {
-		EqualVT(*clusterpb.AccessKey) bool
-	}); ok {
-		if !equal.EqualVT(that.ReplacementKey) {
-			return false
-		}
-	} else if !proto.Equal(this.ReplacementKey, that.ReplacementKey) {
+	if !this.ReplacementKey.EqualVT(that.ReplacementKey) {
 		return false
 	}
 	if this.IsDryRun != that.IsDryRun {
@@ -970,11 +842,7 @@ func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 			if q == nil {
 				q = &backuppb.KeySpan{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*backuppb.KeySpan) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -994,11 +862,7 @@ func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 			if q == nil {
 				q = &backuppb.Gap{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*backuppb.Gap) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1034,11 +898,7 @@ func (this *SurvivorRequest) EqualVT(that *SurvivorRequest) bool {
 	if this.GroupId != that.GroupId {
 		return false
 	}
-	if equal, ok := interface{}(this.Position).(interface{ EqualVT(*backuppb.Position) bool }); ok {
-		if !equal.EqualVT(that.Position) {
-			return false
-		}
-	} else if !proto.Equal(this.Position, that.Position) {
+	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
 	if string(this.StartKey) != string(that.StartKey) {
@@ -1377,46 +1237,22 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x50
 	}
 	if m.Position != nil {
-		if vtmsg, ok := interface{}(m.Position).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Position)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.GroupDescriptor != nil {
-		if vtmsg, ok := interface{}(m.GroupDescriptor).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.GroupDescriptor)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.GroupDescriptor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1455,24 +1291,12 @@ func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Spans[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Spans[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -1647,24 +1471,12 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.RequiredPosition != nil {
-		if vtmsg, ok := interface{}(m.RequiredPosition).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.RequiredPosition)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.RequiredPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1720,24 +1532,12 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 	}
 	if m.Checkpoint != nil {
-		if vtmsg, ok := interface{}(m.Checkpoint).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Checkpoint)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Checkpoint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -1747,46 +1547,22 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if m.Position != nil {
-		if vtmsg, ok := interface{}(m.Position).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Position)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Span != nil {
-		if vtmsg, ok := interface{}(m.Span).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Span)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1889,24 +1665,12 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x98
 	}
 	if m.ReplacementKey != nil {
-		if vtmsg, ok := interface{}(m.ReplacementKey).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ReplacementKey)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ReplacementKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1923,48 +1687,24 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.PlacementGroups) > 0 {
 		for iNdEx := len(m.PlacementGroups) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.PlacementGroups[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.PlacementGroups[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.PlacementGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x3a
 		}
 	}
 	if len(m.StorageNodes) > 0 {
 		for iNdEx := len(m.StorageNodes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.StorageNodes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.StorageNodes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.StorageNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
 		}
@@ -1987,24 +1727,12 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.Template != nil {
-		if vtmsg, ok := interface{}(m.Template).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Template)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Template.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2059,24 +1787,12 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.GapIntervals) > 0 {
 		for iNdEx := len(m.GapIntervals) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.GapIntervals[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.GapIntervals[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.GapIntervals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x62
 		}
@@ -2088,24 +1804,12 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Gaps) > 0 {
 		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Gaps[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Gaps[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -2173,24 +1877,12 @@ func (m *SurvivorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x22
 	}
 	if m.Position != nil {
-		if vtmsg, ok := interface{}(m.Position).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Position)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -2474,23 +2166,11 @@ func (m *Survivor) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.GroupDescriptor != nil {
-		if size, ok := interface{}(m.GroupDescriptor).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.GroupDescriptor)
-		}
+		l = m.GroupDescriptor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
-		if size, ok := interface{}(m.Position).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Position)
-		}
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLeader {
@@ -2524,13 +2204,7 @@ func (m *AbandonRequest) SizeVT() (n int) {
 	}
 	if len(m.Spans) > 0 {
 		for _, e := range m.Spans {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2592,36 +2266,18 @@ func (m *Base) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Span != nil {
-		if size, ok := interface{}(m.Span).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Span)
-		}
+		l = m.Span.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
-		if size, ok := interface{}(m.Position).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Position)
-		}
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CellId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellId))
 	}
 	if m.Checkpoint != nil {
-		if size, ok := interface{}(m.Checkpoint).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Checkpoint)
-		}
+		l = m.Checkpoint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SurvivorNodeId != 0 {
@@ -2644,13 +2300,7 @@ func (m *Base) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.RequiredPosition != nil {
-		if size, ok := interface{}(m.RequiredPosition).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.RequiredPosition)
-		}
+		l = m.RequiredPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2685,13 +2335,7 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Template != nil {
-		if size, ok := interface{}(m.Template).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Template)
-		}
+		l = m.Template.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Bases) > 0 {
@@ -2705,25 +2349,13 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if len(m.StorageNodes) > 0 {
 		for _, e := range m.StorageNodes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if len(m.PlacementGroups) > 0 {
 		for _, e := range m.PlacementGroups {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2731,13 +2363,7 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedDriveIds)*8)) + len(m.AwaitedDriveIds)*8
 	}
 	if m.ReplacementKey != nil {
-		if size, ok := interface{}(m.ReplacementKey).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ReplacementKey)
-		}
+		l = m.ReplacementKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDryRun {
@@ -2764,13 +2390,7 @@ func (m *RestoreResponse) SizeVT() (n int) {
 	}
 	if len(m.Gaps) > 0 {
 		for _, e := range m.Gaps {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2779,13 +2399,7 @@ func (m *RestoreResponse) SizeVT() (n int) {
 	}
 	if len(m.GapIntervals) > 0 {
 		for _, e := range m.GapIntervals {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2813,13 +2427,7 @@ func (m *SurvivorRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
 	}
 	if m.Position != nil {
-		if size, ok := interface{}(m.Position).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Position)
-		}
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.StartKey)
@@ -3397,16 +3005,8 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 			if m.GroupDescriptor == nil {
 				m.GroupDescriptor = &replicationpb.Descriptor{}
 			}
-			if unmarshal, ok := interface{}(m.GroupDescriptor).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.GroupDescriptor); err != nil {
-					return err
-				}
+			if err := m.GroupDescriptor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3441,16 +3041,8 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 			if m.Position == nil {
 				m.Position = &backuppb.Position{}
 			}
-			if unmarshal, ok := interface{}(m.Position).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
-					return err
-				}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -3663,16 +3255,8 @@ func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Spans = append(m.Spans, &backuppb.KeySpan{})
-			if unmarshal, ok := interface{}(m.Spans[len(m.Spans)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Spans[len(m.Spans)-1]); err != nil {
-					return err
-				}
+			if err := m.Spans[len(m.Spans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4023,16 +3607,8 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 			if m.Span == nil {
 				m.Span = &backuppb.KeySpan{}
 			}
-			if unmarshal, ok := interface{}(m.Span).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Span); err != nil {
-					return err
-				}
+			if err := m.Span.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4067,16 +3643,8 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 			if m.Position == nil {
 				m.Position = &backuppb.Position{}
 			}
-			if unmarshal, ok := interface{}(m.Position).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
-					return err
-				}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -4130,16 +3698,8 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 			if m.Checkpoint == nil {
 				m.Checkpoint = &backuppb.Manifest{}
 			}
-			if unmarshal, ok := interface{}(m.Checkpoint).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Checkpoint); err != nil {
-					return err
-				}
+			if err := m.Checkpoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 5:
@@ -4327,16 +3887,8 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 			if m.RequiredPosition == nil {
 				m.RequiredPosition = &backuppb.Position{}
 			}
-			if unmarshal, ok := interface{}(m.RequiredPosition).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RequiredPosition); err != nil {
-					return err
-				}
+			if err := m.RequiredPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4581,16 +4133,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Template == nil {
 				m.Template = &replicationpb.Descriptor{}
 			}
-			if unmarshal, ok := interface{}(m.Template).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Template); err != nil {
-					return err
-				}
+			if err := m.Template.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -4676,16 +4220,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StorageNodes = append(m.StorageNodes, &clusterpb.Node{})
-			if unmarshal, ok := interface{}(m.StorageNodes[len(m.StorageNodes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StorageNodes[len(m.StorageNodes)-1]); err != nil {
-					return err
-				}
+			if err := m.StorageNodes[len(m.StorageNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 7:
@@ -4718,16 +4254,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PlacementGroups = append(m.PlacementGroups, &clusterpb.Group{})
-			if unmarshal, ok := interface{}(m.PlacementGroups[len(m.PlacementGroups)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PlacementGroups[len(m.PlacementGroups)-1]); err != nil {
-					return err
-				}
+			if err := m.PlacementGroups[len(m.PlacementGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 12:
@@ -4814,16 +4342,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.ReplacementKey == nil {
 				m.ReplacementKey = &clusterpb.AccessKey{}
 			}
-			if unmarshal, ok := interface{}(m.ReplacementKey).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacementKey); err != nil {
-					return err
-				}
+			if err := m.ReplacementKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 51:
@@ -4984,16 +4504,8 @@ func (m *RestoreResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Gaps = append(m.Gaps, &backuppb.KeySpan{})
-			if unmarshal, ok := interface{}(m.Gaps[len(m.Gaps)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Gaps[len(m.Gaps)-1]); err != nil {
-					return err
-				}
+			if err := m.Gaps[len(m.Gaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 5:
@@ -5045,16 +4557,8 @@ func (m *RestoreResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.GapIntervals = append(m.GapIntervals, &backuppb.Gap{})
-			if unmarshal, ok := interface{}(m.GapIntervals[len(m.GapIntervals)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.GapIntervals[len(m.GapIntervals)-1]); err != nil {
-					return err
-				}
+			if err := m.GapIntervals[len(m.GapIntervals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 13:
@@ -5223,16 +4727,8 @@ func (m *SurvivorRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Position == nil {
 				m.Position = &backuppb.Position{}
 			}
-			if unmarshal, ok := interface{}(m.Position).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
-					return err
-				}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
