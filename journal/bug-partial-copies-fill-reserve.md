@@ -15,15 +15,16 @@ Control checked the space for the outputs of packing, but admitted those of comp
 
 ## Fix
 
-Control admits such an output only if every drive of the group has space for it, beside the recent outputs. A refusal makes the
-next output smaller, down to 1 MiB. An output's space stays reserved for 5 s plus its duration at 7 MB/s. A slower output, or a
-change of the control leader, can still overcommit the reserve.
+Control admits such an output only if every drive of the group has space for it, beside the other outputs. A refusal makes the
+next output smaller, down to 1 MiB.
+
+At first only the leader's memory reserved an output's space, for 5 s plus its duration at 7 MB/s. A slower output, or a change of the leader,
+still overcommitted the reserve. From cluster version 5, the extent's row also holds its size until the seal, and the group's summary adds those up.
 
 ## Test
 
-`TestCompactionStartsOnlyOutputsThatFitIntoTheReserve`. `TestUnfinishedOutputKeepsItsReservation` shows both remaining cases, and is
-marked as expected to fail. Their fix needs the size of each open output in the replicated state, and was not attempted.
+`TestCompactionStartsOnlyOutputsThatFitIntoTheReserve`, `TestUnfinishedOutputKeepsItsReservation`, `TestOutputIsReservedUntilItsSeal`.
 
 ## Cost
 
-While an output is reserved, its written part counts twice.
+While an output is reserved, its written part counts twice. In its first 5 s, all of it can.

@@ -28,6 +28,7 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	untrusted := row.UntrustedSlots()
 	row.SetMissingSlots(s.MissingSlots.Union(untrusted))
 	row.CopiedMoveId = 0
+	row.ReservedBytes = 0
 	row.BlockCount = s.BlockCount
 	row.Geometry = 0
 	if s.BlockCount > 0 {

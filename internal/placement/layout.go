@@ -244,8 +244,16 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 // prefers the drives with the lowest load. The error wraps ErrNoCandidate if no eligible drive in
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
+	return l.ReplaceSlotWithHeadroom(groupID, slot, func(uint64) uint64 { return 0 })
+}
+
+// ReplaceSlotWithHeadroom is ReplaceSlot among the drives that keep the result of computeHeadroom free.
+func (l *Layout) ReplaceSlotWithHeadroom(groupID uint32, slot int, computeHeadroom func(capacityBytes uint64) uint64) (uint64, error) {
 	group := l.groups[groupID]
-	drive, _ := l.chooseDestination(group, slot, (*driveState).hasSpace, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
+	hasSpace := func(drive *driveState, byteCount uint64) bool {
+		return drive.hasSpace(byteCount + computeHeadroom(drive.CapacityBytes))
+	}
+	drive, _ := l.chooseDestination(group, slot, hasSpace, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
 	if drive == nil {
 		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
@@ -94,4 +95,27 @@ func TestOpenExtentIsRebuiltWithoutASiteAndTwoMachines(t *testing.T) {
 		}
 		f.requireContent(0, "key", data)
 	}, "rebuild_delay=10s", "extent_max_age=10m")
+}
+
+func TestRebuildContinuesOnAnotherDriveIfItsDriveIsFull(t *testing.T) {
+	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
+		data := generateBytes(1, 2_000_000)
+		f.putObject("key", data)
+		extentID, client := f.getFirstLocator("key").ExtentId, f.Node(0).Control
+		f.waitUntilCollected()
+		shard := drive.LocateShard(client.Map(), extentID, 0)
+		disk := f.findFilesystem(shard)
+		requireError(t, disk.Remove(drive.ShardFilePath(extentID, 0)), nil)
+		disk.SetCapacity(1)
+		f.Kill(f.ListSite(2)...) // Rebalancing and repacking pause.
+		client.ReportDamage(extentID, erasure.SlotSetOf(0))
+		f.WaitUntil(func() error {
+			row, err := client.GetExtent(t.Context(), extentID)
+			if current := drive.LocateShard(client.Map(), extentID, 0); err != nil || current == shard || !row.MissingSlots().IsEmpty() {
+				return errors.Join(fmt.Errorf("slot 0 is %v, and the row is %v", current, row), err)
+			}
+			return nil
+		})
+		f.requireContent(1, "key", data)
+	})
 }

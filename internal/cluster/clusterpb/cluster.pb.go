@@ -2623,6 +2623,8 @@ type Extent struct {
 	UntrustedSlotsHigh []uint64 `protobuf:"fixed64,23,rep,packed,name=untrusted_slots_high,json=untrustedSlotsHigh,proto3" json:"untrusted_slots_high,omitempty"`
 	// The last report of damage for each missing slot that has one. It needs release.Release040.
 	DamageReports []*DamageReport `protobuf:"bytes,24,rep,name=damage_reports,json=damageReports,proto3" json:"damage_reports,omitempty"`
+	// The object bytes that the repacker will write, until the first seal. It needs release.Release040.
+	ReservedBytes uint64 `protobuf:"varint,25,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2834,13 @@ func (x *Extent) GetDamageReports() []*DamageReport {
 	return nil
 }
 
+func (x *Extent) GetReservedBytes() uint64 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
+}
+
 // DamageReport keeps a rebuild that began before it from completing its slot.
 type DamageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2979,6 +2988,7 @@ type ExtentClass struct {
 	BlockCount         uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	RecordBytes        uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	GarbageBytes       uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	ReservedBytes      uint64                 `protobuf:"varint,13,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3100,6 +3110,13 @@ func (x *ExtentClass) GetRecordBytes() uint64 {
 func (x *ExtentClass) GetGarbageBytes() uint64 {
 	if x != nil {
 		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetReservedBytes() uint64 {
+	if x != nil {
+		return x.ReservedBytes
 	}
 	return 0
 }
@@ -3586,7 +3603,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\x9d\b\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xc4\b\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3616,7 +3633,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14has_provisional_seal\x18\x15 \x01(\bR\x12hasProvisionalSeal\x12.\n" +
 	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
 	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\x12E\n" +
-	"\x0edamage_reports\x18\x18 \x03(\v2\x1e.tristore.cluster.DamageReportR\rdamageReports\".\n" +
+	"\x0edamage_reports\x18\x18 \x03(\v2\x1e.tristore.cluster.DamageReportR\rdamageReports\x12%\n" +
+	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -3630,7 +3648,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xa9\x04\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xd0\x04\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -3647,7 +3665,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vblock_count\x18\a \x01(\x04R\n" +
 	"blockCount\x12!\n" +
 	"\frecord_bytes\x18\b \x01(\x04R\vrecordBytes\x12#\n" +
-	"\rgarbage_bytes\x18\t \x01(\x04R\fgarbageBytes\"\xe4\x01\n" +
+	"\rgarbage_bytes\x18\t \x01(\x04R\fgarbageBytes\x12%\n" +
+	"\x0ereserved_bytes\x18\r \x01(\x04R\rreservedBytes\"\xe4\x01\n" +
 	"\aLocator\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12!\n" +

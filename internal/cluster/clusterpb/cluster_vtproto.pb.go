@@ -684,6 +684,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.ErasedBeforeMs = m.ErasedBeforeMs
 	r.HasProvisionalSeal = m.HasProvisionalSeal
 	r.UntrustedSlotsLow = m.UntrustedSlotsLow
+	r.ReservedBytes = m.ReservedBytes
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -774,6 +775,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.BlockCount = m.BlockCount
 	r.RecordBytes = m.RecordBytes
 	r.GarbageBytes = m.GarbageBytes
+	r.ReservedBytes = m.ReservedBytes
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2034,6 +2036,9 @@ func (this *Extent) EqualVT(that *Extent) bool {
 			}
 		}
 	}
+	if this.ReservedBytes != that.ReservedBytes {
+		return false
+	}
 	if this.ErasedBeforeMs != that.ErasedBeforeMs {
 		return false
 	}
@@ -2160,6 +2165,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 		return false
 	}
 	if this.HasProvisionalSeal != that.HasProvisionalSeal {
+		return false
+	}
+	if this.ReservedBytes != that.ReservedBytes {
 		return false
 	}
 	if this.IsRecovery != that.IsRecovery {
@@ -4276,6 +4284,13 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ReservedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.DamageReports) > 0 {
 		for iNdEx := len(m.DamageReports) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DamageReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4598,6 +4613,11 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ReservedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.HasProvisionalSeal {
 		i--
@@ -5752,6 +5772,9 @@ func (m *Extent) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReservedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
+	}
 	if m.ErasedBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
 	}
@@ -5844,6 +5867,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.HasProvisionalSeal {
 		n += 2
+	}
+	if m.ReservedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
 	}
 	if m.IsRecovery {
 		n += 3
@@ -11810,6 +11836,25 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
+			}
+			m.ReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
@@ -12393,6 +12438,25 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasProvisionalSeal = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
+			}
+			m.ReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)

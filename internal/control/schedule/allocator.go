@@ -49,6 +49,7 @@ type writableGroup struct {
 	acceptsIngest, acceptsRepacked bool
 	fill                           float64
 	slotBytes                      float64 // divided by the group's relative size
+	reservedBytes                  uint64  // of the open extents, less those that an inherited reservation has matched
 }
 
 // Allocator chooses the groups of new extents. It is valid for one map version, accounts for its
@@ -103,6 +104,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			}
 		}
 		candidate.openExtentCount = openExtentCount
+		candidate.reserveOpenOutputs(summary)
 		candidate.isFull = !o.Map.FindFullSlots(group).IsEmpty()
 		candidate.acceptsIngest = IsGroupWritable(o.Map, group)
 		candidate.acceptsRepacked = o.Map.AcceptsRepackedExtents(group)

@@ -4,28 +4,9 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/test/knownissue"
 )
-
-func TestSlotIsReassignedIfItsDriveFillsDuringTheRebuild(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `still awaits its rebuild on the full drive`})
-	m := newModel(t, 4, 3)
-	m.writeUntilFill(0.3)
-	groupID := m.Map.ListGroupIDs()[0]
-	m.failDrives(m.Map.Groups[groupID].DriveIds[0])
-	m.replaceLostSlots()
-	m.Summaries[groupID].Classes[0].SetMissingSlots(m.Map.Groups[groupID].RebuildingSlots())
-	fullDriveID := m.Map.Groups[groupID].DriveIds[0]
-	m.findReport(fullDriveID).AvailableBytes = 0
-	m.updateMembership()
-	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
-	m.completeGrowth()
-	if m.Map.Groups[groupID].DriveIds[0] == fullDriveID {
-		t.Errorf("slot 0 of group %d still awaits its rebuild on the full drive %x", groupID, fullDriveID)
-	}
-}
 
 // Each drive holds a few extents per slot. Each round deletes the extents of one group, and writes as many bytes again.
 func TestChurnOnFullDrivesMovesNoSlotBack(t *testing.T) {

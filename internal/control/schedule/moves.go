@@ -25,7 +25,7 @@ func CountPausableGroups(m *cluster.Map) int {
 }
 
 // PlanGrowth marks slots as rebuilt, cancels moves that cannot complete or would delay an urgent
-// rebuild, starts moves that drain drives or balance them, and creates groups once no move is left.
+// rebuild, starts moves that unblock rebuilds, drain drives or balance them, and creates groups once no move is left.
 // Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
@@ -51,18 +51,23 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 			changed = append(changed, next)
 		}
 	}
-	if len(changed) > 0 || hasOutage || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+	blockedSlots := o.listBlockedRebuilds()
+	if len(changed) > 0 || hasOutage && len(blockedSlots) == 0 || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
 	layout := BuildLayout(o, func(uint32) bool { return true }, random)
 	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
-	for _, move := range o.planMoves(layout, limit) {
+	moves := planRebuildMoves(layout, blockedSlots, limit)
+	if len(moves) == 0 && !hasOutage {
+		moves = o.planMoves(layout, limit)
+	}
+	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
 		next.State, next.Generation = clusterpb.Group_FENCING, next.Generation+1
 		next.Move = &clusterpb.SlotMove{Id: next.Generation, Slot: uint32(move.Slot), DestinationDriveId: move.Destination}
 		changed = append(changed, next)
 	}
-	if moveCount+len(changed) > 0 {
+	if moveCount+len(changed) > 0 || hasOutage {
 		return changed
 	}
 	ingestWidth, repackWidth := o.chooseGroupWidths()

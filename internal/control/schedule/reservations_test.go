@@ -3,8 +3,8 @@ package schedule
 import (
 	"testing"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // fillDrivesToReserve leaves 150 MiB of each drive for compaction.
@@ -40,16 +40,17 @@ func TestUnfinishedOutputKeepsItsReservation(t *testing.T) {
 	for name, test := range map[string]struct {
 		delayMs      int64
 		isSameLeader bool
-	}{"slow output": {120_000, true}, "new control leader": {1000, false}} {
+	}{"running output": {10_000, true}, "slow output": {120_000, true}, "new control leader": {1000, false}} {
 		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the second output got groups`})
 			m := newModel(t, 4, 1)
 			m.fillDrivesToReserve()
 			request := &controlpb.Allocation{Count: 1, RepackWidth: 12, UseReserve: true, OutputBytes: 600 << 20}
 			previous := NewAllocator(m.Observation, m.random)
-			if len(previous.ChooseGroups(request)) != 1 {
+			firstIDs := previous.ChooseGroups(request)
+			if len(firstIDs) != 1 {
 				t.Fatal("the first output got no group")
 			}
+			m.Summaries[firstIDs[0]] = &clusterpb.GroupSummary{Classes: []*clusterpb.ExtentClass{{ExtentCount: 1, ReservedBytes: request.OutputBytes}}}
 			m.NowMs += test.delayMs
 			allocator := NewAllocator(m.Observation, m.random)
 			if test.isSameLeader {
@@ -57,6 +58,9 @@ func TestUnfinishedOutputKeepsItsReservation(t *testing.T) {
 			}
 			if groupIDs := allocator.ChooseGroups(request); len(groupIDs) > 0 {
 				t.Errorf("the second output got groups %v, expected none", groupIDs)
+			}
+			if request.OutputBytes /= 4; len(allocator.ChooseGroups(request)) != 1 {
+				t.Errorf("an output of %d bytes got no group, although it fits", request.OutputBytes)
 			}
 		})
 	}

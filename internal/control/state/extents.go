@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // ReadExtent returns the row of extentID, or nil.
@@ -41,6 +42,9 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 		}
 		if m.workingMap.HasErasurePeriod() {
 			row.ErasedBeforeMs = min(nowMs, cmp.Or(allocation.OldestDataMs, nowMs))
+		}
+		if m.workingMap.Supports(release.Release040) {
+			row.ReservedBytes = allocation.OutputBytes
 		}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return nil, err

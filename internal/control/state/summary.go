@@ -40,6 +40,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	class.BlockCount += factor * uint64(row.BlockCount)
 	class.RecordBytes += factor * row.RecordBytes
 	class.GarbageBytes += factor * row.GarbageBytes
+	class.ReservedBytes += factor * row.ReservedBytes
 	if class.ExtentCount == 0 {
 		summary.Classes = slices.Delete(summary.Classes, index, index+1)
 	}

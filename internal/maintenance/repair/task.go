@@ -59,6 +59,9 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	if step := failureCount % stepCount; step == len(slots) {
 		t.isCopy, t.slot, t.priority = true, int(group.Move.Slot), copyPriority
 		t.destination = drive.LocateDrive(clusterMap, group.Move.DestinationDriveId)
+		if t.restoresShard() {
+			t.priority, t.class = computeUrgency(row, t.online)
+		}
 		return t
 	}
 	// Extents start at different slots, so that all replaced drives of a group are written at once.
@@ -70,6 +73,9 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	}
 	return t
 }
+
+// restoresShard is false for the copy of a shard that its slot has.
+func (t *task) restoresShard() bool { return t.row.MissingSlots().Contains(t.slot) }
 
 // computeUrgency returns the priority and the class of a rebuild.
 func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
@@ -89,7 +95,7 @@ func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive
 // buildRequest takes the sources and the urgency from the current map, and not from the time of planning.
 func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildResponse) *repairpb.RebuildRequest {
 	online, priority, class := clusterMap.FindOnlineSlots(t.group), t.priority, t.class
-	if !t.isCopy {
+	if t.restoresShard() {
 		priority, class = computeUrgency(t.row, online)
 	}
 	target := &repairpb.Target{

@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+// listBlockedRebuilds returns, for each group that can begin a move, the first slot whose drive has no space for the
+// shards that it lacks. The results have no destination.
+func (o *Observation) listBlockedRebuilds() []placement.Move {
+	var blocked []placement.Move
+	for _, group := range listByID(o.Map.Groups) {
+		missingBytes := o.countMissingBytes(group)
+		if missingBytes == nil || !cluster.AcceptsExtents(group) || !o.canFenceGroup(group, o.Map.FindOnlineSlots(group)) {
+			continue
+		}
+		for slot, byteCount := range missingBytes {
+			if byteCount > 0 && o.lacksRepairSpace(o.Map.Drives[group.DriveIds[slot]], byteCount) {
+				blocked = append(blocked, placement.Move{Group: group.Id, Slot: slot})
+				break
+			}
+		}
+	}
+	return blocked
+}
+
+// countMissingBytes returns the bytes that repair has yet to write by slot, or nil if there are none.
+func (o *Observation) countMissingBytes(group *clusterpb.Group) (missingBytes []int64) {
+	for _, class := range o.Summaries[group.Id].GetClasses() {
+		if !cluster.IsCopiedByMoves(class) {
+			continue
+		}
+		if class.Unrecoverable { // Its copy would never complete.
+			return nil
+		}
+		for slot := range class.MissingSlots().All() {
+			if missingBytes == nil {
+				missingBytes = make([]int64, len(group.DriveIds))
+			}
+			missingBytes[slot] += int64(class.BlockCount) * drive.BlockSize
+		}
+	}
+	return missingBytes
+}
+
+// lacksRepairSpace waits until the drive is full, because byteCount includes the written part of running rebuilds.
+func (o *Observation) lacksRepairSpace(entity *clusterpb.Drive, byteCount int64) bool {
+	report := o.findDriveReport(entity)
+	if report == nil {
+		return false
+	}
+	writableBytes := int64(report.AvailableBytes) - drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepair)
+	return writableBytes <= 0 || entity.Full && writableBytes < byteCount
+}
+
+// planRebuildMoves returns at most limit moves of the blocked slots. Unlike a replacement, a move keeps the shards
+// that the full drive has. Its destination must not become full, which would cancel the move.
+func planRebuildMoves(layout *placement.Layout, blocked []placement.Move, limit int) []placement.Move {
+	computeReserve := func(capacityBytes uint64) uint64 {
+		return uint64(drive.ComputeDefaultReserve(int64(capacityBytes), drive.ClassClient))
+	}
+	var moves []placement.Move
+	for _, move := range blocked {
+		if len(moves) >= limit {
+			break
+		}
+		if destination, err := layout.ReplaceSlotWithHeadroom(move.Group, move.Slot, computeReserve); err == nil {
+			move.Destination = destination
+			moves = append(moves, move)
+		}
+	}
+	return moves
+}
