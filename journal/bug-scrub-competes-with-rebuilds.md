@@ -14,16 +14,21 @@ A drive's scheduler ranks only the operations at that drive. Nothing made scrubb
 
 ## Fix
 
-While any group rebuilds a slot during a site outage, a scrub that is merely due waits, for at most half a period. Requested scrubs do not wait. The
-full-size run was not repeated, so it is unknown whether the backlog now shrinks. At first every rebuild delayed scrubs, so that one
-failed drive made the whole cluster exceed `scrub_period`.
+While any group rebuilds a slot during a site outage, a scrub that is merely due waits. Requested scrubs do not wait. The
+full-size run was not repeated, so it is unknown whether the backlog now shrinks.
 
-A rebuild during a site outage also cancels the running moves that only balance drives. Control starts no move until the outage ends.
+Two versions broke the promise of `scrub_period`. At first every rebuild delayed scrubs. Then the wait could still last half a period
+beyond it, like the older wait for offline drives. An extent is now due after 7/8 of the period, and waits only until 15/16: 21 hours by default.
+If a drive is still offline then, the others are read, and the extent stays due for half a period, so that the drive is read when it returns.
+
+A rebuild during a site outage also cancels the running moves that only balance drives. Control starts no such move until the outage ends.
 
 ## Test
 
-`TestRebuildDuringOutageDelaysVerificationByHalfPeriod`, `TestRebuildWithoutOutageDoesNotDelayVerification` and `TestRebuildDuringOutageCancelsOnlyBalancingMoves`.
+`TestRebuildDuringOutageDelaysVerificationWithinThePeriod`, `TestOnlineSlotsAreVerifiedWithinThePeriodAndAnOfflineOneAtItsReturn`,
+`TestRebuildWithoutOutageDoesNotDelayVerification` and `TestRebuildDuringOutageCancelsOnlyBalancingMoves`.
 
 ## Cost
 
-During an outage with rebuilds, extents without shards in the absent site wait as long as those with them. A cancelled move loses its copies.
+Scrubbing reads 14% more. An extent with an offline drive is read twice. After the wait, only the drives' schedulers favor
+the rebuilds. A cancelled move loses its copies.

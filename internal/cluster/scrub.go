@@ -18,10 +18,13 @@ func (m *Map) IsScrubbable(row *clusterpb.Extent) bool {
 	return IsSealedData(row) && (!row.HasProvisionalSeal || m.Supports(release.Release040))
 }
 
+// ComputeScrubDueAgeMs returns the age at which an extent is due. The rest of scrub_period is for waiting and for the reads.
+func (m *Map) ComputeScrubDueAgeMs() int64 { return m.Settings().ScrubPeriodMs / 8 * 7 }
+
 // IsScrubDue reports whether scrub_period or an operator's request calls for a scrub of row at nowMs. A time more
 // than one period ahead was written by a wrong clock, and is due too.
 func (m *Map) IsScrubDue(row *clusterpb.Extent, nowMs int64) bool {
 	verifiedMs := FindVerifiedMs(row)
 	periodMs := m.Settings().ScrubPeriodMs
-	return m.IsScrubbable(row) && (verifiedMs <= max(nowMs-periodMs, m.Header.ScrubRequestedMs) || verifiedMs > nowMs+periodMs)
+	return m.IsScrubbable(row) && (verifiedMs <= max(nowMs-m.ComputeScrubDueAgeMs(), m.Header.ScrubRequestedMs) || verifiedMs > nowMs+periodMs)
 }

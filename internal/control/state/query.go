@@ -162,7 +162,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		}
 		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
-		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs), openIndex: 0}
+		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-l.Map.ComputeScrubDueAgeMs(), header.ScrubRequestedMs), openIndex: 0}
 		isSelected = func(row *clusterpb.Extent) bool { return l.Map.IsScrubDue(row, l.NowMs) }
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)

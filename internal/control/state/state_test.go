@@ -360,7 +360,7 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 	case cluster.DegradedExtents:
 		return (isSealed || row.State == clusterpb.Extent_QUARANTINED && !row.Unrecoverable) && !row.MissingSlots().IsEmpty()
 	case cluster.UnscrubbedExtents:
-		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs
+		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs/8*7
 	}
 	needsCompaction := row.RecordBytes > 0 && 100*row.GarbageBytes >= uint64(settings.CompactionGarbagePercent)*row.RecordBytes
 	return isCollectable && (isSealed && (isTwoSite || needsCompaction || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||

@@ -49,7 +49,7 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 		}
 		return hasReturned
 	}
-	for s.waitForRound(ctx, hasAnyDriveReturned) {
+	for s.waitForRound(ctx, inventoryRoundsPerPeriod, hasAnyDriveReturned) {
 		groupIDs := s.config.Source.Map().ListMaintainedGroups(s.config.NodeID)
 		maps.DeleteFunc(inventories, func(groupID uint32, _ *groupInventory) bool { return !slices.Contains(groupIDs, groupID) })
 		lostRecordCount := 0

@@ -146,9 +146,9 @@ func (f *fixture) setNodeDown(slot int, isDown bool) {
 func TestIntactExtentIsVerifiedOncePerPeriodAcrossRestarts(t *testing.T) {
 	runWithExtent(t, func(t *testing.T, f *fixture) {
 		scrubber := f.startScrubber()
-		time.Sleep(scrubPeriod - time.Minute)
+		time.Sleep(scrubPeriod*7/8 - time.Minute)
 		f.requireState(false)
-		time.Sleep(3 * time.Minute)
+		time.Sleep(2 * time.Minute)
 		f.requireState(true)
 		first := f.getRow().ScrubbedMs
 
@@ -375,12 +375,12 @@ func TestRebuildWithoutOutageDoesNotDelayVerification(t *testing.T) {
 	runWithExtent(t, func(t *testing.T, f *fixture) {
 		f.markGroupRebuilding()
 		f.startScrubber()
-		time.Sleep(scrubPeriod + 2*time.Minute)
+		time.Sleep(scrubPeriod*15/16 - time.Second)
 		f.requireState(true)
 	})
 }
 
-func TestRebuildDuringOutageDelaysVerificationByHalfPeriod(t *testing.T) {
+func TestRebuildDuringOutageDelaysVerificationWithinThePeriod(t *testing.T) {
 	runWithExtent(t, func(t *testing.T, f *fixture) {
 		var offlineSlots []int
 		for slot := range f.Nodes {
@@ -392,9 +392,26 @@ func TestRebuildDuringOutageDelaysVerificationByHalfPeriod(t *testing.T) {
 		}
 		f.markGroupRebuilding()
 		f.startScrubber()
-		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		time.Sleep(scrubPeriod*15/16 - time.Second)
 		f.requireState(false, offlineSlots...)
-		time.Sleep(3 * time.Minute)
+		time.Sleep(scrubPeriod / 16)
 		f.requireState(true, offlineSlots...)
+	})
+}
+
+func TestOnlineSlotsAreVerifiedWithinThePeriodAndAnOfflineOneAtItsReturn(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.setNodeDown(7, true)
+		f.flipBit(4, 0)
+		f.flipBit(7, 0)
+		f.startScrubber()
+		time.Sleep(scrubPeriod - time.Second)
+		f.requireState(false, 4)
+		f.flipBit(3, 0)
+		time.Sleep(scrubPeriod / 4)
+		f.requireState(false, 4) // The online slots were not read again.
+		f.setNodeDown(7, false)
+		time.Sleep(time.Minute)
+		f.requireState(true, 3, 4, 7)
 	})
 }

@@ -3,7 +3,7 @@
 //
 // Each storage node scrubs the groups that it maintains, in two ways. The inventory compares file
 // lengths with the extent table, about once a minute and when a drive returns. The verification reads
-// every block once per scrub period, at the drives and at the rate that they enforce for scrubbing.
+// every block within each scrub period, at the drives and at the rate that they enforce for scrubbing.
 //
 // Invariants:
 //  1. A drive that does not answer is never reported as damaged.
@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,9 @@ const (
 	// maxRoundInterval is the time between rounds, unless the scrub period is short.
 	maxRoundInterval = time.Minute
 	minRoundInterval = time.Second
+	// The rounds in a short scrub period. One of verification is half of the time that follows the wait of a due extent.
+	inventoryRoundsPerPeriod    = 4
+	verificationRoundsPerPeriod = 32
 	// callTimeout bounds a call to control, and a drive's listing.
 	callTimeout = 30 * time.Second
 )
@@ -52,6 +56,8 @@ type Scrubber struct {
 	config  Config
 	metrics metrics
 	workers *worker.Group
+	// partialScrubs has, by extent ID, the start in milliseconds of a verification that lacked only offline drives.
+	partialScrubs sync.Map
 }
 
 // Start starts a Scrubber.
@@ -67,19 +73,19 @@ func (s *Scrubber) Close() {
 	s.workers.Close()
 }
 
-func computeRoundInterval(clusterMap *cluster.Map) time.Duration {
-	return max(min(cluster.Duration(clusterMap.Settings().ScrubPeriodMs)/4, maxRoundInterval), minRoundInterval)
+func computeRoundInterval(clusterMap *cluster.Map, roundsPerPeriod int64) time.Duration {
+	return max(min(cluster.Duration(clusterMap.Settings().ScrubPeriodMs/roundsPerPeriod), maxRoundInterval), minRoundInterval)
 }
 
 // waitForRound waits for one round interval, or until a map change satisfies isDue.
 // It returns false once ctx has ended.
-func (s *Scrubber) waitForRound(ctx context.Context, isDue func(*cluster.Map) bool) bool {
+func (s *Scrubber) waitForRound(ctx context.Context, roundsPerPeriod int64, isDue func(*cluster.Map) bool) bool {
 	return worker.WaitForInterval(ctx, s.config.Source.MapChanged, func() time.Duration {
 		clusterMap := s.config.Source.Map()
 		if isDue(clusterMap) {
 			return 0
 		}
-		return computeRoundInterval(clusterMap)
+		return computeRoundInterval(clusterMap, roundsPerPeriod)
 	})
 }
 

@@ -37,8 +37,14 @@ func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
 func (s *Scrubber) runVerifications(ctx context.Context) {
 	var requestedMs int64
 	isRequested := func(clusterMap *cluster.Map) bool { return clusterMap.Header.ScrubRequestedMs != requestedMs }
-	for s.waitForRound(ctx, isRequested) {
+	for s.waitForRound(ctx, verificationRoundsPerPeriod, isRequested) {
 		requestedMs = s.config.Source.Map().Header.ScrubRequestedMs
+		s.partialScrubs.Range(func(extentID, startMs any) bool {
+			if startMs, _ := startMs.(int64); s.config.Now().UnixMilli()-startMs >= s.config.Source.Map().ComputeScrubDueAgeMs() {
+				s.partialScrubs.Delete(extentID)
+			}
+			return true
+		})
 		// Groups share few drives, and each drive enforces the scrub rate.
 		var groups sync.WaitGroup
 		for _, groupID := range s.config.Source.Map().ListMaintainedGroups(s.config.NodeID) {
@@ -71,16 +77,19 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 	}
 }
 
-// verifyExtent verifies an extent and records the result. The scrub is finished once every slot on an online drive
-// was read. It waits for offline drives and for urgent rebuilds, but only for half a period and not at an operator's request:
-// they must not keep the other drives from being scrubbed.
+// verifyExtent verifies an extent and records the result. A due extent waits for offline drives and for urgent rebuilds,
+// but not at an operator's request, and only for half of the time that is left of its period. Its online slots are then
+// read. The scrub stays unfinished for half a period more, so that a drive that returns is read at once.
 //
 // Missing slots are read up to their first invalid block, because a running rebuild may already have passed it.
-func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
+func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) (err error) {
 	startMs, verifiedMs, requestedMs := s.config.Now().UnixMilli(), cluster.FindVerifiedMs(row), clusterMap.Header.ScrubRequestedMs
 	complete, online := findCompleteSlots(row), findOnlineSlots(clusterMap, row)
-	isOverdue := startMs-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs || verifiedMs > startMs
-	if !isOverdue && (!complete.Subtract(online).IsEmpty() || clusterMap.HasUrgentRebuild()) {
+	ageMs, periodMs := startMs-verifiedMs, clusterMap.Settings().ScrubPeriodMs
+	isOverdue := ageMs >= periodMs*3/2 || verifiedMs <= requestedMs || ageMs < 0
+	isPartial := !isOverdue && !complete.Subtract(online).IsEmpty()
+	canWait := !isOverdue && ageMs < (clusterMap.ComputeScrubDueAgeMs()+periodMs)/2
+	if _, hasPartialScrub := s.partialScrubs.Load(row.Id); isPartial && (canWait || hasPartialScrub) || canWait && clusterMap.HasUrgentRebuild() {
 		return nil
 	}
 	result := s.verifySlots(ctx, row, online)
@@ -92,6 +101,14 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	}
 	returned := findOnlineSlots(s.config.Source.Map(), row).Subtract(online)
 	isFinished := inspectionErr == nil && result.unresponsive.IsEmpty() && returned.IsEmpty()
+	if isFinished && isPartial {
+		isFinished = false
+		defer func() {
+			if err == nil {
+				s.partialScrubs.Store(row.Id, startMs)
+			}
+		}()
+	}
 	hasWrongParity := inspection.InconsistentStripeCount > 0
 	if !isFinished && result.damaged.IsEmpty() && !hasWrongParity {
 		return inspectionErr
