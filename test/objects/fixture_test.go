@@ -35,6 +35,16 @@ type fixture struct {
 	*testcluster.Cluster
 	t    *testing.T
 	hook atomic.Pointer[hook]
+	// isLossLogged is set once a node has logged that data is unrecoverable.
+	isLossLogged atomic.Bool
+}
+
+// Write receives the nodes' log records.
+func (f *fixture) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte("unrecoverable")) {
+		f.isLossLogged.Store(true)
+	}
+	return f.t.Output().Write(record)
 }
 
 // runWithCluster runs test on a cluster that collects within seconds. overrides are NAME=VALUE settings.
@@ -55,7 +65,7 @@ func runWithDrives(t *testing.T, drivesPerNode int, test func(t *testing.T, f *f
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
 		f.Cluster = testcluster.New(t, testcluster.Options{
-			Seed: 1, DrivesPerNode: drivesPerNode, SiteRTT: 20 * time.Millisecond, Settings: settings, LogLevel: slog.LevelError,
+			Seed: 1, DrivesPerNode: drivesPerNode, SiteRTT: 20 * time.Millisecond, Settings: settings, Log: f, LogLevel: slog.LevelError,
 			Hook: func(ctx context.Context, nodeIndex int, point fault.Point) {
 				if current := f.hook.Load(); current != nil {
 					(*current)(ctx, nodeIndex, point)

@@ -47,6 +47,9 @@ func TestDataIsUnrecoverableOnlyIfTheIndexRefersToIt(t *testing.T) {
 				f.setCollectionInterval(2 * time.Second)
 				time.Sleep(30 * time.Second)
 				requireError(t, f.checkUndecodableFindings(t, expectedIDs...), nil)
+				if actual, expected := f.isLossLogged.Load(), expectedIDs != nil; actual != expected {
+					t.Errorf("a log record reports unrecoverable data: %v, expected %v", actual, expected)
+				}
 			}, "audit_period=1h")
 		})
 	}

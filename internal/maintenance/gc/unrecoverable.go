@@ -127,6 +127,9 @@ func (c *collector) applySearchResult(ctx context.Context, row *clusterpb.Extent
 	if row.State == clusterpb.Extent_QUARANTINED {
 		return c.deleteOrRestore(ctx, row, measured)
 	}
+	if referencedBytes > 0 {
+		c.Logger.Error("objects are unrecoverable; `tristore admin damaged` lists them", "extent_id", row.Id, "referenced_bytes", referencedBytes)
+	}
 	return c.recordUsage(ctx, row, measured)
 }
 

@@ -177,7 +177,8 @@ func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots
 	return result
 }
 
-// inspectExtent finds out exactly what is damaged, and logs what repair cannot restore.
+// inspectExtent finds out exactly what is damaged, and logs what repair cannot restore. Only the collector's search of
+// the index shows whether that is lost data.
 func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (reader.Inspection, error) {
 	inspection, err := s.config.Reader.InspectExtent(ctx, row)
 	if err != nil {
@@ -186,11 +187,11 @@ func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (re
 	logger := s.config.Logger.With("extent_id", row.Id)
 	for _, entry := range inspection.LostRecords {
 		bucketName := s.config.Source.Map().Buckets[entry.BucketID].GetName()
-		logger.Error("record is unrecoverable", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID,
+		logger.Error("record is undecodable, and may be unreferenced", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID,
 			"stripe_block", entry.Locator.StripeBlock)
 	}
 	if inspection.UnnamedBlockCount > 0 {
-		logger.Error("stripes are unrecoverable together with the keys of their records", "block_count", inspection.UnnamedBlockCount,
+		logger.Error("stripes are undecodable together with the keys of their records, and may be unreferenced", "block_count", inspection.UnnamedBlockCount,
 			"stripe_block", inspection.FirstUnnamedBlock)
 	}
 	if inspection.InconsistentStripeCount > 0 {
