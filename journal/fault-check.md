@@ -49,6 +49,7 @@ replaced it stopped waiting, and since its proof allows for only one rolled-back
 
 It now counts former and failed drives as unreachable before it drops any stripe. `TestSealWaitsForFormerAndFailedDrivesAfterSiteRollback` builds that survey and fails without
 the change. The seed did not fail again in five runs without the fix, so it proves nothing about it.
+`TestSealKeepsAcknowledgedStripeAfterRollbackOfItsOtherSite` runs the sealer against drives in that state, and fails without each of the three parts of the fix.
 
 A second case: if no reachable slot held the block, `findSeal` ended the extent although a whole site is unreachable, which is wrong if the stripe's other site was restored.
 Waiting whenever the unreachable slots could decode a stripe closes it. The price is that no empty extent, and no two-site extent of that site, is sealed during a site's outage,

@@ -124,3 +124,29 @@ func TestRecoverySealOfUnwrittenExtentEndsWhenFormerDrivesRespond(t *testing.T) 
 		extenttest.RequireEqual(t, "block count", row.BlockCount, 0)
 	})
 }
+
+// The stripe was acknowledged in sites 1 and 2. Site 2 was restored from older copies, and three drives of site 1 are down.
+func TestSealKeepsAcknowledgedStripeAfterRollbackOfItsOtherSite(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"replaced slots": true, "failed drives": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+				twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+				extentID, _ := f.abandonExtent(twoSites, twoSites.Slots().InSite(1))
+				downSlots := erasure.SlotSetOf(1, 4, 7)
+				var downDrives []drive.Address
+				for slot := range downSlots.All() {
+					downDrives = append(downDrives, f.locateShard(extentID, slot).Address)
+				}
+				if isReplaced {
+					f.replaceLiveDrives(downSlots)
+				} else {
+					f.markDrivesFailed(downDrives)
+				}
+				f.isolateDrives(downDrives)
+				_, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+				extenttest.RequireError(t, err, extent.ErrSealUndecided)
+				extenttest.RequireEqual(t, "state", f.getRow(extentID).State, clusterpb.Extent_OPEN)
+			})
+		})
+	}
+}
