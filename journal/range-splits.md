@@ -51,8 +51,8 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
 
 The move from a fortieth to a tenth of the rates kept every assertion, but it is **not as strict**: it
 removed the workload that failed, and the system was not fixed. That workload is back, unchanged, as
-`TestHotPrefixAtLowWriteLimit`. It needs `-long`, because it is known to fail in about 2% of its runs,
-and the manual states the miss. The load lasts 2.2 s, so "2.1 s" is close to the most that it can report.
+`TestHotPrefixAtLowWriteLimit`. It failed in about 2% of its runs until the change below,
+and now runs by default. The load lasts 2.2 s, so "2.1 s" is close to the most that it can report.
 
 In 70 more recoveries at a fortieth, the slowest took 1.5 s and 7 took over 1 s. In the one slow run
 that was examined, the split after the date change estimated 834 of the 1,000 writes/s and made 17

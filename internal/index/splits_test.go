@@ -65,7 +65,6 @@ func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 
 // A hot prefix at a fortieth of the full rates, where a split has few sampled keys.
 func TestHotPrefixAtLowWriteLimit(t *testing.T) {
-	skipUnlessLong(t)
 	verifyHotPrefixRecovery(t, limitWrites(100, true), 1000)
 }
 

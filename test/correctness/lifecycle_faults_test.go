@@ -13,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
-var lifecycleSeedCount = flag.Uint64("lifecycle.seed-count", 0, "number of fault schedules of TestHistoryAndUploadsExpireExactlyThroughFaults")
+var lifecycleSeedCount = flag.Uint64("lifecycle.seed-count", 1, "number of fault schedules of TestHistoryAndUploadsExpireExactlyThroughFaults")
 
 // injectFaultsWithClockOffsets crashes and isolates random nodes, while the wall clocks of each site have its offset.
 func (f *fixture) injectFaultsWithClockOffsets(random *rand.Rand, siteOffsets [3]time.Duration) {
@@ -44,9 +44,7 @@ func (f *fixture) injectFaultsWithClockOffsets(random *rand.Rand, siteOffsets [3
 }
 
 func TestHistoryAndUploadsExpireExactlyThroughFaults(t *testing.T) {
-	if *lifecycleSeedCount == 0 {
-		t.Skip("needs -lifecycle.seed-count; a schedule takes about 30 s of CPU")
-	}
+	t.Parallel()
 	for seed := range *lifecycleSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
