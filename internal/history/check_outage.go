@@ -12,10 +12,12 @@ type Outage struct {
 	Start, End int64
 	// FailedEndpoints lists the endpoints of the unavailable site. Requests sent to them are exempt.
 	FailedEndpoints []string
+	// RequiresWrites requires that a live endpoint acknowledges a PUT within the interval.
+	RequiresWrites bool
 }
 
 func checkOutage(report *Report, outage Outage, histories []History) {
-	readCount := 0
+	readCount, putCount := 0, 0
 	for _, history := range histories {
 		exempt := map[uint16]bool{}
 		for index, endpoint := range history.Header.Endpoints {
@@ -34,8 +36,15 @@ func checkOutage(report *Report, outage Outage, histories []History) {
 				}
 			} else if operation.Outcome != OK && operation.Outcome != Refused {
 				report.addOperationViolation(OutageWrite, operation.Key, "the mutation failed on a live endpoint", operation)
+			} else if operation.Kind == Put && operation.Outcome == OK && operation.End <= outage.End {
+				putCount++
 			}
 		}
+	}
+	if putCount == 0 && outage.RequiresWrites {
+		report.addViolation(OutageNoWrites, "", func() (string, []string) {
+			return fmt.Sprintf("no live endpoint acknowledged a PUT within [%d, %d)", outage.Start, outage.End), nil
+		})
 	}
 	if readCount == 0 {
 		report.addViolation(OutageNoReads, "", func() (string, []string) {

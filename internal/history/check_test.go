@@ -58,6 +58,7 @@ func TestCheckClassifiesHistories(t *testing.T) {
 	a, b, c := newEntry("d/a", 1), newEntry("d/b", 2), newEntry("d/c/1", 3)
 	withThreeKeys := func(operations ...Operation) []Operation { return slices.Concat(threeKeys, operations) }
 	outage := Options{Outages: []Outage{{Start: 10, End: 20}}}
+	outageWithWrites := Options{Outages: []Outage{{Start: 10, End: 20, RequiresWrites: true}}}
 	for _, test := range []struct {
 		name       string
 		options    Options
@@ -117,6 +118,9 @@ func TestCheckClassifiesHistories(t *testing.T) {
 			newGet("d/a", 1, 11, 12), newPut("k", 4, 11, 12).withOutcome(Refused), newGet("d/a", 0, 5, 15).withOutcome(Unknown))},
 		{name: "outage with a refused read", options: outage, operations: withThreeKeys(newGet("d/a", 0, 11, 12).withOutcome(Refused)), expected: OutageRead},
 		{name: "outage with a write timeout", options: outage, operations: withThreeKeys(newGet("d/a", 1, 11, 12), newPut("k", 4, 11, 12).withOutcome(Unknown)), expected: OutageWrite},
+		{name: "outage with a required write", options: outageWithWrites, operations: withThreeKeys(newGet("d/a", 1, 11, 12), newPut("k", 4, 11, 12))},
+		{name: "outage without a required write", options: outageWithWrites, expected: OutageNoWrites, operations: withThreeKeys(
+			newGet("d/a", 1, 11, 12), newPut("k", 4, 11, 12).withOutcome(Refused), newDelete("k", 11, 12), newPut("k", 5, 9, 12), newPut("k", 6, 19, 21))},
 		{name: "outage without reads", options: outage, operations: threeKeys, expected: OutageNoReads},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -29,6 +29,7 @@ const (
 	OutageRead       ViolationType = "P4 read failed"
 	OutageWrite      ViolationType = "P4 write failed without SlowDown"
 	OutageNoReads    ViolationType = "P4 no read in the outage"
+	OutageNoWrites   ViolationType = "P4 no write in the outage"
 )
 
 // maximumExampleCount bounds the violations of each type that a report describes.

@@ -59,6 +59,10 @@ type testCluster struct {
 
 // startCluster starts 3 sites of 4 nodes with 3 drives each, or more for a wide code. The exit of a node that the test did not stop fails the test.
 func startCluster(t *testing.T, settings map[string]string) *testCluster {
+	return startClusterWithExecutable(t, settings, executable)
+}
+
+func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeExecutable string) *testCluster {
 	c := &testCluster{t: t}
 	var err error
 	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")
@@ -78,7 +82,7 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Layout:        layout,
 		DataDirectory: c.directory,
-		Executable:    executable,
+		Executable:    nodeExecutable,
 		OnNodeExit: func(name string, state *os.ProcessState) {
 			m, isExpected := c.expectedExits.LoadAndDelete(name)
 			if isExpected {

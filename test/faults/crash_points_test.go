@@ -24,7 +24,7 @@ func TestCrashAtEveryRepackAndCollectionPoint(t *testing.T) {
 	running := c.startLoad(newScheduleWorkload(), schedulePutRate)
 	for index, point := range crashPoints {
 		members := c.selectSite(index % siteCount)
-		endOutage := c.beginOutage(members)
+		endOutage := c.beginOutage(members, false)
 		c.setCrashPoint(members, point)
 		c.waitUntil(convergenceTimeout, func() error {
 			if !slices.ContainsFunc(members, func(m *member) bool { return m.isSilent.Load() }) {

@@ -20,6 +20,8 @@ type fault struct {
 	// isMasked is true if, with no other fault, all gateways but failedGateways must keep P4.
 	isMasked       bool
 	failedGateways []*member
+	// mayRefuseWrites is true if the fault can leave no durable placement for a PUT.
+	mayRefuseWrites bool
 }
 
 func (s *schedule) listFaultConstructors() []func() fault {
@@ -94,6 +96,14 @@ func (s *schedule) newSiteOutage() fault {
 	return chooseOne(s.random, []func([]*member, bool) fault{s.killNodes, s.pauseNodes, s.isolateNodes})(s.selectSite(site), site == s.victimSite)
 }
 
+// listFaultsOfRepairedCluster returns the faults that must be masked only while no damage of the victim site remains.
+func (s *schedule) listFaultsOfRepairedCluster() []fault {
+	linkFailure := s.newSiteLinkFailure()
+	linkFailure.isMasked = true
+	otherSite := s.selectSite((s.victimSite + 1 + s.random.IntN(siteCount-1)) % siteCount)
+	return []fault{linkFailure, chooseOne(s.random, []func([]*member, bool) fault{s.killNodes, s.pauseNodes, s.isolateNodes})(otherSite, true)}
+}
+
 // newRollingRestart claims all nodes, so that it is the only fault that stops any.
 func (s *schedule) newRollingRestart() fault {
 	members := s.selectSite(s.random.IntN(siteCount))
@@ -113,8 +123,7 @@ func (s *schedule) newClockJump() fault {
 	setOffset := func(offset time.Duration) {
 		s.updateFaults(members, func(_ *member, faults *node.Faults) { faults.ClockOffsetMs = offset.Milliseconds() })
 	}
-	// A gateway with a wrong clock rejects signatures.
-	return fault{description: fmt.Sprintf("clock of %v jumps by %s", listNames(members), offset), isMasked: len(members) < len(s.members)/2, failedGateways: members,
+	return fault{description: fmt.Sprintf("clock of %v jumps by %s", listNames(members), offset), isMasked: true,
 		inject: func() { setOffset(offset) }, end: func() { setOffset(0) }}
 }
 
@@ -141,7 +150,9 @@ func (s *schedule) newSlowDrives() fault {
 
 func (s *schedule) newFullDrives() fault {
 	members, _ := s.chooseNodes(len(s.members))
-	return s.impairDrives(members, node.DriveFault{IsFull: true}, true)
+	full := s.impairDrives(members, node.DriveFault{IsFull: true}, true)
+	full.mayRefuseWrites = len(members) > 1
+	return full
 }
 
 func (s *schedule) chooseExpendableDrive() dataDrive {

@@ -22,6 +22,9 @@ import (
 // requestTimeout exceeds the gateways' own deadlines, so that a hung request differs from a refused one.
 const requestTimeout = 45 * time.Second
 
+// writeResumptionTimeout bounds the time from the start of a masked fault until a new PUT is acknowledged.
+const writeResumptionTimeout = 5 * time.Second
+
 // The pace of the requests that run beside each load, whatever its rate.
 const (
 	modelRequestInterval  = 100 * time.Millisecond
@@ -41,8 +44,8 @@ type load struct {
 	done    sync.WaitGroup
 	// stopModelWorkload ends only the requests of package apimodel, and waits for them.
 	stopModelWorkload func()
-	// mayLoseWrites leaves the answers to the history check. The load's own check allows no lost write.
-	mayLoseWrites bool
+	// lossWindow, if set, is the interval whose writes a recovery may lose.
+	lossWindow *lossWindow
 
 	measurements *result.Result
 	histories    []history.History
@@ -119,8 +122,8 @@ func (l *load) stop() result.StepSummary {
 	var text strings.Builder
 	summary.WriteText(&text)
 	c.logEvent("load ended: %s", &text)
-	if summary.WrongAnswerCount > 0 && !l.mayLoseWrites {
-		c.t.Errorf("the load received %d wrong answers", summary.WrongAnswerCount)
+	if expected := l.countReadsOfLostWrites(); summary.WrongAnswerCount > expected {
+		c.t.Errorf("the load received %d wrong answers, of which lost writes explain at most %d", summary.WrongAnswerCount, expected)
 	}
 	if len(summary.Steps) == 0 || summary.Steps[0].PutsPerSecond == 0 {
 		c.t.Fatal("no PUT was acknowledged")
@@ -128,11 +131,41 @@ func (l *load) stop() result.StepSummary {
 	return summary.Steps[0]
 }
 
+// countReadsOfLostWrites counts the reads that missed a PUT of the loss window, or found what a DELETE of it had removed.
+// It ignores keys with several PUTs, whose reads the load does not check.
+func (l *load) countReadsOfLostWrites() (count int64) {
+	if l.lossWindow == nil {
+		return 0
+	}
+	putCounts := map[string]int{}
+	isLosable := [history.KindCount]map[string]bool{history.Put: {}, history.Delete: {}}
+	operations := l.histories[0].Operations // One load writes one section.
+	for _, operation := range operations {
+		if operation.Kind == history.Put {
+			putCounts[operation.Key]++
+		}
+		if isAcknowledgedMutation(&operation) && operation.End >= l.lossWindow.start && operation.Start < l.lossWindow.end {
+			isLosable[operation.Kind][operation.Key] = true
+		}
+	}
+	for _, read := range operations {
+		isMissed := read.Outcome == history.NotFound && isLosable[history.Put][read.Key]
+		isUndeleted := read.Outcome == history.OK && isLosable[history.Delete][read.Key]
+		if (read.Kind == history.Get || read.Kind == history.Head) && read.End >= l.lossWindow.end && putCounts[read.Key] == 1 && (isMissed || isUndeleted) {
+			count++
+		}
+	}
+	return count
+}
+
 // beginOutage starts an interval in which every gateway but those of failed must keep P4. The returned function ends it.
-func (c *testCluster) beginOutage(failed []*member) (end func()) {
-	start := time.Now().UnixNano()
+func (c *testCluster) beginOutage(failed []*member, mayRefuseWrites bool) (end func()) {
+	start := time.Now()
 	return func() {
-		c.outages = append(c.outages, history.Outage{Start: start, End: time.Now().UnixNano(), FailedEndpoints: listEndpoints(failed)})
+		c.outages = append(c.outages, history.Outage{
+			Start: start.UnixNano(), End: time.Now().UnixNano(), FailedEndpoints: listEndpoints(failed),
+			RequiresWrites: !mayRefuseWrites && time.Since(start) >= writeResumptionTimeout,
+		})
 	}
 }
 
@@ -159,7 +192,7 @@ func (c *testCluster) verifyHistory() {
 // verifyLogs fails the test if a node reported damage that tolerated faults must not cause, even if it was repaired.
 func (c *testCluster) verifyLogs() {
 	c.t.Helper()
-	pattern := regexp.MustCompile(`.*level=ERROR.*(panicked|unrecoverable|wrong parity|differ from the majority|dangling).*`)
+	pattern := regexp.MustCompile(`.*level=ERROR.*(panicked|unrecoverable|undecodable|wrong parity|differ from the majority|dangling).*`)
 	for _, m := range c.members {
 		log, err := os.ReadFile(c.LogPath(m.Name))
 		c.requireSuccess(err)

@@ -81,6 +81,14 @@ func TestOperatorWhoFollowsTheGuardsLosesNothing(t *testing.T) {
 	c.verifyRecovery(running)
 }
 
+func TestOperatorBesideDamageLosesNothing(t *testing.T) {
+	skipUnlessFullSize(t)
+	c, running := startMetadataScenario(t)
+	c.destroyMachineAndDrive(c.findVoter(0), c.findVoter(1).Drives[0])
+	c.runOperator(2, 20*time.Second)
+	c.verifyRecovery(running)
+}
+
 func TestLostCellIsCritical(t *testing.T) {
 	skipUnlessFullSize(t)
 	c := startCluster(t, newScheduleSettings())

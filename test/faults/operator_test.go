@@ -28,6 +28,16 @@ func (m machines) EmptyDrive(index, driveIndex int) {
 	m.emptyDirectory(m.members[index].Drives[driveIndex])
 }
 
+// destroyMachineAndDrive restarts victim on empty drives, and empties drive under its running node.
+func (c *testCluster) destroyMachineAndDrive(victim *member, drive string) {
+	c.logEvent("empty every drive of %s, and %s", victim.Name, drive)
+	c.restartNodes([]*member{victim}, func() {
+		for _, directory := range append([]string{victim.IndexDirectory, drive}, victim.Drives...) {
+			c.emptyDirectory(directory)
+		}
+	})
+}
+
 // runOperator does whatever the guards approve for the given time, and then takes every node back.
 func (c *testCluster) runOperator(seed uint64, duration time.Duration) {
 	actor := operator.Operator{

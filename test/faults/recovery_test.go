@@ -16,6 +16,9 @@ import (
 // recoveryLossWindow is the time before a loss of the metadata whose writes a recovery may lose.
 const recoveryLossWindow = 10 * time.Second
 
+// lossWindow is an interval in Unix nanoseconds.
+type lossWindow struct{ start, end int64 }
+
 // The index directories of two sites are destroyed while the third is down. It returns with its old replicas.
 func TestMetadataRecoveryWithASiteDown(t *testing.T) {
 	skipUnlessFullSize(t)
@@ -48,7 +51,6 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	specification := newScheduleWorkload()
 	specification.DateChangeInterval = 40 * time.Second // The ranges of a new date split just before the loss.
 	running := c.startLoad(specification, schedulePutRate)
-	running.mayLoseWrites = true
 	time.Sleep(35 * time.Second)
 	running.stopModelWorkload() // Its checker allows no lost write.
 	time.Sleep(recoveryLossWindow)
@@ -58,7 +60,8 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	for _, m := range c.members {
 		c.emptyDirectory(m.IndexDirectory)
 	}
-	restartTime := time.Now()
+	window := lossWindow{start: lossTime.Add(-recoveryLossWindow).UnixNano(), end: time.Now().UnixNano()}
+	running.lossWindow = &window
 	c.logEvent("destroyed every index directory")
 	c.startNodes(c.members...)
 	c.runAdminCommand("recover", "--confirm")
@@ -70,7 +73,7 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 		t.Error("no write was acknowledged in the last second before the loss")
 	}
 	for index, recorded := range c.histories {
-		c.histories[index] = recorded.AllowLostWrites(lossTime.Add(-recoveryLossWindow).UnixNano(), restartTime.UnixNano())
+		c.histories[index] = recorded.AllowLostWrites(window.start, window.end)
 	}
 	c.verifyHistory()
 	c.logLostObjects(lossTime)

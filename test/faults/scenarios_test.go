@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/node"
 )
 
 // countSplits returns the numbers of index splits and ranges, from the logs of all nodes. One split can create many ranges.
@@ -112,7 +113,7 @@ func (c *testCluster) loseSiteAndDataDrive(site int) {
 // observeOutage keeps the load running, and at full size checks P4 on the gateways other than those of failed.
 func (c *testCluster) observeOutage(failed []*member) {
 	if *fullSize {
-		defer c.beginOutage(failed)()
+		defer c.beginOutage(failed, false)()
 	}
 	time.Sleep(chooseSize(2*time.Second, 15*time.Second))
 }
@@ -175,6 +176,32 @@ func TestWritesOfAnOutageSurviveAnotherSiteAndDrive(t *testing.T) {
 		t.Error("no write was acknowledged during the outage")
 	}
 	c.startNodes(c.selectSite(0)...)
+	c.verifyHistory()
+}
+
+// Package simulation checks the same faults by default, in virtual time.
+func TestFailedLinkWrongClocksAndSuccessiveOutagesAreMasked(t *testing.T) {
+	skipUnlessFullSize(t)
+	c, running := startScenario(t, 500)
+	s := &schedule{testCluster: c}
+	setClocks := func(offset time.Duration) {
+		c.updateFaults(c.selectOthers(c.selectSite(2)), func(_ *member, faults *node.Faults) { faults.ClockOffsetMs = offset.Milliseconds() })
+	}
+	for _, injected := range []fault{
+		s.partitionNodes(c.selectSite(0), c.selectSite(1), true), s.partitionNodes(c.selectSite(1), c.selectSite(2), false),
+		{description: "step the clocks of two sites", inject: func() { setClocks(time.Hour) }, end: func() { setClocks(0) }},
+		s.killNodes(c.selectSite(0), true), s.killNodes(c.selectSite(1), true),
+	} {
+		c.logEvent("inject: %s", injected.description)
+		endOutage := c.beginOutage(injected.failedGateways, false)
+		injected.inject()
+		time.Sleep(10 * time.Second)
+		endOutage()
+		injected.end()
+		c.waitUntilReady(c.members...)
+		time.Sleep(5 * time.Second) // The next fault must not hit requests that are checked against P4.
+	}
+	running.stop()
 	c.verifyHistory()
 }
 

@@ -81,18 +81,22 @@ func runSchedule(t *testing.T, seed uint64) {
 	time.Sleep(3 * time.Second)
 	start := time.Now()
 	for range episodeCount {
-		s.runEpisode()
+		s.runEpisode(s.chooseFaults())
 	}
 	for range crashEpisodeCount {
-		s.runEpisode(s.newCrashAtPoint())
+		s.runEpisode(s.chooseFaults(s.newCrashAtPoint()))
 	}
 	s.logEvent("faults ended after %.0f s", time.Since(start).Seconds())
 	running.stop()
 	s.verifyHistory()
 	s.verifyConvergence()
 
-	// The guards cannot know of silent damage, so the operator starts after the scrub.
 	running = s.startLoad(newScheduleWorkload(), schedulePutRate)
+	for _, masked := range s.listFaultsOfRepairedCluster() {
+		s.runEpisode([]fault{masked})
+	}
+	// The guards cannot know of silent damage, so the operator starts after the scrub, beside damage that the nodes notice.
+	s.destroyMachineAndDrive(chooseOne(s.random, s.selectSite(s.victimSite)), s.extraDrive.directory)
 	s.runOperator(seed, 20*time.Second)
 	s.verifyRecovery(running)
 }
@@ -106,15 +110,14 @@ func (s *schedule) chooseDrive(members []*member) dataDrive {
 	return dataDrive{owner, chooseOne(s.random, owner.Drives)}
 }
 
-// runEpisode injects one to three overlapping faults, including required, ends them, and waits until every node is ready.
+// runEpisode injects overlapping faults, ends them, and waits until every node is ready.
 // A single fault that the cluster must mask is checked against P4.
-func (s *schedule) runEpisode(required ...fault) {
-	faults := s.chooseFaults(required, []int{1, 1, 2, 3}[s.random.IntN(4)])
+func (s *schedule) runEpisode(faults []fault) {
 	endOutage := func() {}
 	for _, injected := range faults {
 		s.logEvent("inject: %s", injected.description)
 		if len(faults) == 1 && injected.isMasked {
-			endOutage = s.beginOutage(injected.failedGateways)
+			endOutage = s.beginOutage(injected.failedGateways, injected.mayRefuseWrites)
 		}
 		injected.inject()
 		time.Sleep(s.chooseDuration(0, 2*time.Second))
@@ -132,9 +135,10 @@ func (s *schedule) runEpisode(required ...fault) {
 	time.Sleep(s.chooseDuration(2*time.Second, 4*time.Second))
 }
 
-// chooseFaults extends faults to at most count, in the order of injection. Those that stop or pause nodes come last and
+// chooseFaults extends faults to at most three, in the order of injection. Those that stop or pause nodes come last and
 // share no node, so that every other fault finds all nodes running when it starts and when it ends.
-func (s *schedule) chooseFaults(faults []fault, count int) []fault {
+func (s *schedule) chooseFaults(faults ...fault) []fault {
+	count := []int{1, 1, 2, 3}[s.random.IntN(4)]
 	var stopped []*member
 	for _, required := range faults {
 		stopped = append(stopped, required.stoppedNodes...)
