@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -33,7 +34,7 @@ func (n *Node) newBackupServices() (err error) {
 		Schema:           backup.IndexSchema,
 		Transport:        n.Transport,
 		Clock:            n.Control,
-		MaxBufferedBytes: int(n.divideMemory(changeBufferDivisor)),
+		MaxBufferedBytes: cmp.Or(n.environment.ChangeBufferBytes, int(n.divideMemory(changeBufferDivisor))),
 	}
 	n.indexBackup = backup.NewService(common)
 	common.Schema = backup.ControlSchema

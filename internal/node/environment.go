@@ -50,6 +50,8 @@ type Environment struct {
 	// flushes and snapshots happen with little data.
 	MemTableBytes uint64
 	MaxLogBytes   int
+	// ChangeBufferBytes, if not zero, replaces the share of the memory limit for the unlogged changes of each store.
+	ChangeBufferBytes int
 	// ReadBootClock returns the time since a fixed instant, including the time for which the machine was suspended.
 	ReadBootClock func() time.Duration
 	// Now is the wall clock.

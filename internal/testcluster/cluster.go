@@ -56,6 +56,8 @@ type Options struct {
 	MaxLogBytes int
 	// MemTableBytes is 256 KiB by default. A smaller value gives more WALs and tables.
 	MemTableBytes uint64
+	// ChangeBufferBytes is that of node.Environment.
+	ChangeBufferBytes int
 	// RootKey is random by default.
 	RootKey config.RootKey
 	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
@@ -89,7 +91,7 @@ type Cluster struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	machines []*machine
-	// writtenRootKey is nil until WriteRootKey is called.
+	// writtenRootKey is nil until WriteRootKeyFile is called.
 	writtenRootKey atomic.Pointer[config.RootKey]
 }
 
@@ -262,15 +264,16 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 		return nil
 	}))
 	bootTime := time.Now()
+	rootKey := *cmp.Or(c.writtenRootKey.Load(), &c.RootKey)
 	environment := node.Environment{
 		ReadBootClock: func() time.Duration { return time.Since(bootTime) },
 		Listen:        func(address string) (net.Listener, error) { return c.Network.Listen(member.ID(), address) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
-		RootKey: c.RootKey, LoadRootKey: c.makeRootKeyLoader(c.RootKey), IndexFS: indexFS, Now: time.Now,
+		RootKey: rootKey, LoadRootKey: c.makeRootKeyLoader(rootKey), IndexFS: indexFS, Now: time.Now,
 		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
-		Logger: c.logger.With("at", member.Name),
+		ChangeBufferBytes: c.options.ChangeBufferBytes, Logger: c.logger.With("at", member.Name),
 	}
 	for _, drive := range disks.Drives {
 		environment.Drives = append(environment.Drives, drive)

@@ -30,11 +30,14 @@ func (c *Cluster) WipeIndexDisks(indexes ...int) {
 	}
 }
 
-// WriteRootKey replaces root-key.json on every node.
+// WriteRootKey replaces root-key.json on every node, and the key of new clients.
 func (c *Cluster) WriteRootKey(key config.RootKey) {
 	c.RootKey = key
-	c.writtenRootKey.Store(&key)
+	c.WriteRootKeyFile(key)
 }
+
+// WriteRootKeyFile replaces root-key.json on every node. Clients keep using RootKey.
+func (c *Cluster) WriteRootKeyFile(key config.RootKey) { c.writtenRootKey.Store(&key) }
 
 func (c *Cluster) makeRootKeyLoader(keyAtStart config.RootKey) func() (config.RootKey, error) {
 	return func() (config.RootKey, error) { return *cmp.Or(c.writtenRootKey.Load(), &keyAtStart), nil }

@@ -98,5 +98,10 @@ func checkStatus(status adminapi.Status, truth Truth) error {
 		return fmt.Errorf("health is %s with %d index and %d control voters, but the harness knows %+v",
 			status.Health, status.Index.VotersUp, status.Control.VotersUp, truth)
 	}
+	for _, finding := range status.Findings {
+		if finding.ID == "DATA_UNRECOVERABLE" {
+			return fmt.Errorf("health reports %+v, although every fault is within P1", finding)
+		}
+	}
 	return nil
 }

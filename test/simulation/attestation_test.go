@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/history"
@@ -20,6 +23,66 @@ import (
 
 // attestationDelay is how long the operator lets a recovery wait before each look at the voters.
 const attestationDelay = 20 * time.Second
+
+// missingEvidenceDelay is how long health shows EVIDENCE_MISSING before the operator acts on it.
+const missingEvidenceDelay = 5 * time.Second
+
+const quorumSize = placement.VoterCount/2 + 1
+
+// listSurvivingVoters returns the node IDs of the voters of descriptor whose stores are among hosts.
+func listSurvivingVoters(hosts map[uint32]*replication.Host, descriptor *replication.Descriptor) (nodeIDs []uint32) {
+	for _, member := range descriptor.Replicas {
+		host := hosts[member.NodeId]
+		if host != nil && host.StoreID() == member.StoreId && slices.Contains(descriptor.VoterNodeIDs(), member.NodeId) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
+// attestStores is the operator's statement that the surviving index disks were not rolled back. It is made only if
+// health keeps asking for it, and only in the two states for which the manual says so.
+func (s *simulation) attestStores() {
+	if len(s.plan.suspectIndexDisks) < placement.VotersPerSite || !s.isEvidenceMissing() {
+		s.missingEvidenceStart = time.Time{}
+		return
+	}
+	if s.missingEvidenceStart.IsZero() {
+		s.missingEvidenceStart = time.Now()
+	}
+	if time.Since(s.missingEvidenceStart) < missingEvidenceDelay {
+		return
+	}
+	for _, role := range replicatedRoles {
+		hosts, _ := listHosts(s.cluster, role)
+		for nodeID, host := range hosts {
+			if !s.plan.suspectIndexDisks[s.findNodeIndex(nodeID)] && (s.isAmongLastFiveVoters(hosts, host) || s.lacksWitness(role, nodeID)) {
+				replicaCount, err := host.AttestStore()
+				logEvent(s.t, "metadata fault attestation: the %s store of node %d: %d replicas, error %v", role, nodeID, replicaCount, err)
+				s.lastInterventionTime = time.Now()
+			}
+		}
+	}
+}
+
+// isEvidenceMissing reports the finding of that name, or the same remedy from nodes that have no cluster map.
+func (s *simulation) isEvidenceMissing() bool {
+	status, err := s.getStatus()
+	if errors.Is(err, adminapi.ErrNoQuorum) {
+		return strings.Contains(err.Error(), "tristore admin attest")
+	}
+	return slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID == "EVIDENCE_MISSING" })
+}
+
+// isAmongLastFiveVoters reports whether host has an unconfirmed replica of a group with only five undamaged voters.
+func (s *simulation) isAmongLastFiveVoters(hosts map[uint32]*replication.Host, host *replication.Host) bool {
+	return slices.ContainsFunc(host.ListReplicas(), func(status replication.ReplicaStatus) bool {
+		undamagedIDs := slices.DeleteFunc(listSurvivingVoters(hosts, status.Descriptor), func(nodeID uint32) bool {
+			return s.plan.suspectIndexDisks[s.findNodeIndex(nodeID)]
+		})
+		return !status.IsConfirmed && len(undamagedIDs) <= quorumSize
+	})
+}
 
 // findCurrentStores returns the IDs of the stores whose replicas are all confirmed. Unless they are restored
 // from a copy later, the operator can attest them truthfully.
@@ -55,14 +118,7 @@ func (s *simulation) recoverAndAttest(isCurrentStore map[uint64]bool) error {
 func (s *simulation) attestLastFiveVoters(role config.Role, isCurrentStore map[uint64]bool) {
 	hosts, _ := listHosts(s.cluster, role)
 	needsAttestation := func(status replication.ReplicaStatus) bool {
-		survivorCount := 0
-		for _, member := range status.Descriptor.Replicas {
-			host := hosts[member.NodeId]
-			if host != nil && host.StoreID() == member.StoreId && slices.Contains(status.Descriptor.VoterNodeIDs(), member.NodeId) {
-				survivorCount++
-			}
-		}
-		return !status.IsConfirmed && survivorCount == placement.VoterCount/2+1
+		return !status.IsConfirmed && len(listSurvivingVoters(hosts, status.Descriptor)) == quorumSize
 	}
 	for nodeID, host := range hosts {
 		if isCurrentStore[host.StoreID()] && slices.ContainsFunc(host.ListReplicas(), needsAttestation) {

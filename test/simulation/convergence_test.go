@@ -1,13 +1,13 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,13 +30,39 @@ func newCheckContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 20*time.Second)
 }
 
-// checkProgress lets a check that visits every range resume after an error. With 150 ranges and 70 ms between
-// sites, one pass outlasts a check context, and often the interval between two moves. A complete pass resets it.
+// checkProgress lets a check that visits every range resume after an error. With 150 ranges, one is often moving.
 type checkProgress struct {
-	// agreedDescriptors are those with which all replicas of a group have agreed.
-	agreedDescriptors []*replication.Descriptor
-	// auditCursor is the first key that is not audited yet.
-	auditCursor []byte
+	// passedDescriptors are those of the groups that have passed since the last complete pass.
+	passedDescriptors []*replication.Descriptor
+}
+
+// checkGroups runs check concurrently for each of leaders that has not passed it yet.
+func (p *checkProgress) checkGroups(leaders []groupLeader, check func(context.Context, groupLeader) error) error {
+	var checks errgroup.Group
+	checks.SetLimit(32)
+	var mutex sync.Mutex
+	passed := slices.Clone(p.passedDescriptors)
+	for _, leader := range leaders {
+		if slices.ContainsFunc(passed, leader.Descriptor.EqualVT) {
+			continue
+		}
+		checks.Go(func() error {
+			ctx, cancel := newCheckContext()
+			defer cancel()
+			if err := check(ctx, leader); err != nil {
+				return fmt.Errorf("group %x: %w", leader.Descriptor.GroupId, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			p.passedDescriptors = append(p.passedDescriptors, leader.Descriptor)
+			return nil
+		})
+	}
+	err := checks.Wait()
+	if err == nil {
+		p.passedDescriptors = nil
+	}
+	return err
 }
 
 var replicatedRoles = []config.Role{config.RoleControl, config.RoleIndex}
@@ -68,40 +94,27 @@ func findHost(running *node.Node, role config.Role) *replication.Host {
 	return nil
 }
 
-// attestStores is the operator's statement that the surviving index disks were not rolled back. It is
-// made only where I10 lets a group wait for it.
-func (s *simulation) attestStores() {
-	for _, index := range s.cluster.ListNodes() {
-		for _, role := range replicatedRoles {
-			host, member := findHost(s.cluster.Node(index), role), &s.cluster.Config.Nodes[index]
-			switch {
-			case host == nil || s.plan.suspectIndexDisks[index]:
-			case s.plan.needsAttestation():
-				_, _ = host.AttestStore() // repeated until the checks pass
-			case s.lacksWitness(role, member.ID()):
-				logEvent(s.t, "attest the %s store of %s, which has no witness", role, member.Name)
-				_, _ = host.AttestStore()
-			}
-		}
-	}
+// groupLeader is the leader of a group, and the working hosts of its role by node ID.
+type groupLeader struct {
+	replication.ReplicaStatus
+	hosts map[uint32]*replication.Host
 }
 
-// visitGroups calls visit for the leader of the control group and of each range, and fails unless
-// the ranges tile the key space.
-func (s *simulation) visitGroups(visit func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error) error {
+// listAllLeaders returns those of control and of the ranges. It fails unless every store works.
+func (s *simulation) listAllLeaders() (all []groupLeader, err error) {
 	for _, role := range replicatedRoles {
-		hosts, err := listHosts(s.cluster, role)
-		if err == nil {
-			err = visitLeaders(hosts, visit)
+		hosts, hostErr := listHosts(s.cluster, role)
+		leaders, err := listLeaders(hosts)
+		if err := cmp.Or(hostErr, err); err != nil {
+			return nil, fmt.Errorf("%s: %w", role, err)
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", role, err)
-		}
+		all = append(all, leaders...)
 	}
-	return nil
+	return all, nil
 }
 
-func visitLeaders(hosts map[uint32]*replication.Host, visit func(map[uint32]*replication.Host, replication.ReplicaStatus) error) error {
+// listLeaders fails unless the groups that hosts lead tile the key space.
+func listLeaders(hosts map[uint32]*replication.Host) (leaders []groupLeader, err error) {
 	leadersByStartKey := make(map[string]replication.ReplicaStatus)
 	for _, host := range hosts {
 		for _, status := range host.ListReplicas() {
@@ -113,60 +126,51 @@ func visitLeaders(hosts map[uint32]*replication.Host, visit func(map[uint32]*rep
 	for startKey := ""; ; {
 		leader, found := leadersByStartKey[startKey]
 		if !found {
-			return fmt.Errorf("no leader has a range that starts at %q", startKey)
+			return nil, fmt.Errorf("no leader has a range that starts at %q", startKey)
 		}
-		if err := visit(hosts, leader); err != nil {
-			return fmt.Errorf("range %x: %w", leader.Descriptor.GroupId, err)
-		}
-		if startKey = string(leader.Descriptor.EndKey); startKey == "" {
-			return nil
+		leaders = append(leaders, groupLeader{leader, hosts})
+		startKey = string(leader.Descriptor.EndKey)
+		if startKey == "" {
+			return leaders, nil
 		}
 	}
 }
 
 func (s *simulation) checkReplicaRedundancy() error {
-	return s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+	leaders, err := s.listAllLeaders()
+	for _, leader := range leaders {
 		var voterCounts [cluster.SiteCount]int
 		for _, replica := range leader.Descriptor.Replicas {
-			host := hosts[replica.NodeId]
+			host := leader.hosts[replica.NodeId]
 			status, _ := host.Status(leader.Descriptor.GroupId)
 			if replica.Role != replicationpb.Role_ROLE_VOTER || host.StoreID() != replica.StoreId || !status.IsConfirmed {
-				return fmt.Errorf("replica %v is not a confirmed voter; its node has store %d", replica, host.StoreID())
+				return fmt.Errorf("replica %v of group %x is not a confirmed voter; its node has store %d", replica, leader.Descriptor.GroupId, host.StoreID())
 			}
 			voterCounts[replica.Site]++
 		}
 		if voterCounts != [...]int{placement.VotersPerSite, placement.VotersPerSite, placement.VotersPerSite} {
-			return fmt.Errorf("the sites have %v voters", voterCounts)
+			return fmt.Errorf("the sites have %v voters of group %x", voterCounts, leader.Descriptor.GroupId)
 		}
-		return nil
-	})
+	}
+	return err
 }
 
-// checkReplicaConsistency fails the test at once for a divergence, which no injected fault can cause.
+// checkReplicaConsistency fails the test for a divergence, which no injected fault can cause.
 func (s *simulation) checkReplicaConsistency() error {
-	err := s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
-		if slices.ContainsFunc(s.progress.agreedDescriptors, leader.Descriptor.EqualVT) {
-			return nil
-		}
-		ctx, cancel := newCheckContext()
-		defer cancel()
-		report, err := hosts[leader.LeaderNodeID].CheckConsistency(ctx, leader.Descriptor.GroupId)
+	leaders, err := s.listAllLeaders()
+	if err != nil {
+		return err
+	}
+	return s.consistencyProgress.checkGroups(leaders, func(ctx context.Context, leader groupLeader) error {
+		report, err := leader.hosts[leader.LeaderNodeID].CheckConsistency(ctx, leader.Descriptor.GroupId)
 		if len(report.DivergedNodeIDs) > 0 {
-			s.t.Fatalf("FAILURE: replicas of range %x diverged: %+v", leader.Descriptor.GroupId, report)
+			s.t.Errorf("FAILURE: replicas of group %x diverged: %+v", leader.Descriptor.GroupId, report)
 		}
 		if err == nil && len(report.MatchingNodeIDs) < placement.VoterCount {
 			err = fmt.Errorf("nodes %v did not report", report.SilentNodeIDs)
 		}
-		// Control is always checked again, so its descriptor is never mistaken for that of the first range.
-		if err == nil && leader.Descriptor.CellId != 0 {
-			s.progress.agreedDescriptors = append(s.progress.agreedDescriptors, leader.Descriptor)
-		}
 		return err
 	})
-	if err == nil {
-		s.progress.agreedDescriptors = nil
-	}
-	return err
 }
 
 // checkDataRedundancy reads every block, and does not trust the missing slots that control records.
@@ -193,11 +197,11 @@ func (s *simulation) checkDataRedundancy() error {
 	var rows []*clusterpb.Extent
 	err = cluster.VisitExtents(ctx, observer.Control, query, func(row *clusterpb.Extent) error {
 		if row.State == clusterpb.Extent_OPEN && !cluster.IsRecoveryExtent(row.Id) && writtenExtents[trimSlot(drive.ShardFilePath(row.Id, 0))] {
-			return fmt.Errorf("extent %x has shard files and is still open: %v", row.Id, row)
+			return fmt.Errorf("extent %x has shard files and is still open: %s", row.Id, s.describeExtent(clusterMap, row))
 		}
 		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
 			if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite || !row.MissingSlots().IsEmpty() || row.Unrecoverable {
-				return fmt.Errorf("extent %x is degraded: %v", row.Id, row)
+				return fmt.Errorf("extent %x is degraded: %s", row.Id, s.describeExtent(clusterMap, row))
 			}
 			rows = append(rows, row)
 		}
@@ -239,22 +243,17 @@ func (s *simulation) visitShardFiles(visit func(drivePath string, file drivefs.E
 	return nil
 }
 
-// checkAudit fails the test at once for a dangling entry, which must never exist.
+// checkAudit fails the test for a dangling entry, which must never exist.
 func (s *simulation) checkAudit() error {
-	ctx, cancel := newCheckContext()
-	defer cancel()
 	hosts, _ := listHosts(s.cluster, config.RoleIndex)
-	return visitLeaders(hosts, func(_ map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
-		endKey := leader.Descriptor.EndKey
-		if len(endKey) > 0 && bytes.Compare(endKey, s.progress.auditCursor) <= 0 {
-			return nil
-		}
-		report, err := audit.Run(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, s.progress.auditCursor, endKey)
+	leaders, err := listLeaders(hosts)
+	if err != nil {
+		return err
+	}
+	return s.auditProgress.checkGroups(leaders, func(ctx context.Context, leader groupLeader) error {
+		report, err := audit.Run(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, leader.Descriptor.StartKey, leader.Descriptor.EndKey)
 		if report.DanglingCount > 0 {
-			s.t.Fatalf("FAILURE: dangling entries: %+v", report.Dangling)
-		}
-		if err == nil {
-			s.progress.auditCursor = endKey
+			s.t.Errorf("FAILURE: dangling entries: %+v", report.Dangling)
 		}
 		return err
 	})
@@ -269,10 +268,10 @@ func (s *simulation) listShardPaths() (paths []string) {
 }
 
 // logClusterState writes what explains most failures to converge.
-func (s *simulation) logClusterState() {
+func (s *simulation) logClusterState(observerIndex int) {
 	ctx, cancel := newCheckContext()
 	defer cancel()
-	observer := s.cluster.Node(0)
+	observer := s.cluster.Node(observerIndex)
 	clusterMap := observer.Control.Map()
 	logState := func(format string, arguments ...any) { fmt.Fprintf(s.t.Output(), "STATE "+format+"\n", arguments...) }
 	logState("header %v", clusterMap.Header)

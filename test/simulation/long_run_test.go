@@ -16,9 +16,10 @@ import (
 )
 
 var (
-	isLong          = flag.Bool("long", false, "run TestLongRun")
+	isLong          = flag.Bool("long", false, "run TestLongRun, and every phase of the schedules with ranges of 4 KiB")
+	longRunTest     = flag.String("long-test", "TestSchedules", "the seeded test that TestLongRun runs")
 	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
-	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of schedules that failed or reported an unrecoverable stripe")
+	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of schedules that failed or reported an undecodable stripe")
 )
 
 // TestLongRun runs each schedule in its own process, so that a panic or a deadlock names its seed
@@ -37,7 +38,7 @@ func TestLongRun(t *testing.T) {
 	workers.SetLimit(*workerCount)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", "-test.timeout=10m", "-stall-timeout=30s",
+			command := exec.Command(os.Args[0], "-test.run=^"+*longRunTest+"$", "-test.v", "-long", "-test.timeout=30m", "-stall-timeout=30s",
 				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug), fmt.Sprint("-lose-metadata=", *losesMetadata))
 			// One thread is cheapest. Every fourth schedule has two, for other interleavings.
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=400")
@@ -56,9 +57,9 @@ func TestLongRun(t *testing.T) {
 				errorCounts[string(match[1])]++
 			}
 			logPath := filepath.Join(*outputDirectory, fmt.Sprintf("tristore-seed-%d.log", seed))
-			if err == nil && unrecoverablePattern.Match(output) {
-				// A stripe that was never acknowledged can be lost within P1 (journal/sealing.md).
-				t.Logf("passed seed %d, but a stripe was reported as unrecoverable: see %s", seed, logPath)
+			if err == nil && undecodablePattern.Match(output) {
+				// A stripe that was never acknowledged can be lost within P1. The schedule has proved it unreferenced.
+				t.Logf("passed seed %d, but a stripe was reported as undecodable: see %s", seed, logPath)
 				return os.WriteFile(logPath, output, 0o644)
 			}
 			if err == nil {

@@ -18,10 +18,10 @@ import (
 )
 
 var (
-	unrecoverablePattern = regexp.MustCompile(`level=ERROR msg="[^"]*unrecoverable`)
-	lostStripePattern    = regexp.MustCompile(`extent_id=(\d+) .*stripe_block=(\d+)`)
+	undecodablePattern = regexp.MustCompile(`level=ERROR msg="[^"]*undecodable`)
+	lostStripePattern  = regexp.MustCompile(`extent_id=(\d+) .*stripe_block=(\d+)`)
 
-	errAcknowledgedStripe = errors.New("an unrecoverable stripe was acknowledged")
+	errAcknowledgedStripe = errors.New("an undecodable stripe was acknowledged")
 )
 
 // lostStripeChecks counts the reported stripes for which no search of the index has completed yet. A seal can keep a
@@ -36,9 +36,9 @@ func (c *lostStripeChecks) checkCompletion() error {
 	return nil
 }
 
-// startLostStripeCheck searches the index in the background if the log record reports an unrecoverable stripe.
+// startLostStripeCheck searches the index in the background if the log record reports an undecodable stripe.
 func (s *simulation) startLostStripeCheck(record []byte) {
-	if !unrecoverablePattern.Match(record) {
+	if !undecodablePattern.Match(record) {
 		return
 	}
 	match := lostStripePattern.FindSubmatch(record)

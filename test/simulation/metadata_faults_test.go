@@ -26,8 +26,9 @@ func (s *schedule) addMetadataFaults() {
 	members := s.cluster.ListSite(s.random.IntN(cluster.SiteCount))
 	switch s.random.IntN(8) {
 	case 0, 1, 2:
-		s.addOperator()
+		s.addOperator(quietDuration)
 	case 3:
+		s.unmountsAllIndexDisks = true
 		s.addUnmountedDirectories(s.cluster.ListNodes()...)
 	case 4:
 		s.addSiteMetadataFault(members)

@@ -1,20 +1,23 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/replication"
 )
 
-var losesMetadata = flag.Bool("lose-metadata", false, "end every schedule, not 3 in 11, with a loss of metadata and its recovery")
+var losesMetadata = flag.Bool("lose-metadata", false, "end the faults of every schedule, not 3 in 11, with a loss of metadata and its recovery")
 
 // hasMetadataLoss depends only on the seed, so that it does not shift the draws of the other faults.
 func hasMetadataLoss(seed uint64) bool { return *losesMetadata || seed%11 >= 8 }
@@ -22,20 +25,41 @@ func hasMetadataLoss(seed uint64) bool { return *losesMetadata || seed%11 >= 8 }
 // lossWindow is the period, in the recorder's time, whose writes a recovery may lose.
 type lossWindow struct{ start, end int64 }
 
+// maxStatusAge covers the error of the cluster time, and the delay until a new leader applies its predecessor's entries.
+const maxStatusAge = 500 * time.Millisecond
+
+// addLossWindow allows the loss of the writes since the recovery point of the last status, for MaxRecoveryPointAge at most.
+func (s *simulation) addLossWindow() {
+	now := s.workload.recorder.Now()
+	start := max(now-int64(cluster.MaxRecoveryPointAge), s.statusRecoveryPoint)
+	logEvent(s.t, "writes from %v on may be lost", time.Unix(0, start).UTC())
+	s.lossWindows = append(s.lossWindows, lossWindow{start, now})
+}
+
+// isDurable reports whether operation was acknowledged outside every loss window.
+func (s *simulation) isDurable(operation history.Operation) bool {
+	return operation.Outcome == history.OK && !slices.ContainsFunc(s.lossWindows, func(window lossWindow) bool {
+		return operation.End >= window.start && operation.Start < window.end
+	})
+}
+
+// loseIndexDisks restarts the nodes of wiped with empty index disks. Those of stopped stay down.
+func (s *simulation) loseIndexDisks(wiped, stopped []int) {
+	logEvent(s.t, "metadata fault loss: wipe the index disks of %s, and stop [%s]", s.plan.formatNodes(wiped...), s.plan.formatNodes(stopped...))
+	s.cluster.Crash(stopped...)
+	s.cluster.WipeIndexDisks(wiped...)
+	s.addLossWindow()
+	s.cluster.Start(s.plan.listOtherNodes(stopped)...)
+}
+
 // loseAndRecoverMetadata destroys index disks under load, before the cluster has repaired the damage of the other
 // faults, and follows the runbook. Only the writes of the last MaxRecoveryPointAge may be lost.
 func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
-	var load sync.WaitGroup
-	loadContext, stopLoad := context.WithCancel(s.t.Context())
-	defer load.Wait()
+	stopLoad := s.startLoad()
 	defer stopLoad()
-	load.Go(func() {
-		for loadContext.Err() == nil {
-			s.workload.sendRequests(5 * time.Second)
-		}
-	})
 	// The model allows no lost write, so its last one precedes the window.
 	time.Sleep(cluster.MaxRecoveryPointAge + drawDuration(random, 0, 2*time.Second))
+	s.requireRecentRecoveryPoint()
 	wiped, stopped := s.drawLostIndexDisks(random)
 	currentStores := s.findCurrentStores()
 	if random.IntN(3) == 0 {
@@ -45,22 +69,19 @@ func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
 		time.Sleep(drawDuration(random, 0, 5*time.Second))
 	}
 
-	logEvent(s.t, "metadata fault loss: wipe the index disks of %s, and stop [%s]", s.plan.formatNodes(wiped...), s.plan.formatNodes(stopped...))
-	s.lossWindow.start = s.workload.recorder.Now() - int64(cluster.MaxRecoveryPointAge)
-	s.cluster.Crash(stopped...)
-	s.cluster.WipeIndexDisks(wiped...)
-	s.lossWindow.end = s.workload.recorder.Now()
-	running := s.plan.listOtherNodes(stopped)
-	s.cluster.Start(running...)
+	s.loseIndexDisks(wiped, stopped)
 	if random.IntN(2) == 0 {
-		logEvent(s.t, "the interrupted recovery gave %v", s.recoverMetadata(drawDuration(random, time.Second, 8*time.Second)))
-		restarted := choose(random, running...)
+		_ = s.recoverMetadata(drawDuration(random, time.Second, 8*time.Second)) // The timeout interrupts it.
+		restarted := choose(random, s.plan.listOtherNodes(stopped)...)
 		s.cluster.Crash(restarted)
 		s.cluster.Start(restarted)
 	}
 	requireNoError(s.t, s.recoverAndAttest(currentStores))
-	stopLoad()
 	s.cluster.Start(stopped...)
+	s.releaseHold()
+}
+
+func (s *simulation) releaseHold() {
 	s.waitUntil("the hold is released", func() error {
 		client := s.cluster.NewRecoveryClient()
 		defer client.Close()
@@ -96,31 +117,89 @@ func (s *simulation) drawLostIndexDisks(random *rand.Rand) (wiped, stopped []int
 	}
 }
 
-func (s *simulation) recoverMetadata(timeout time.Duration) error {
-	client := s.cluster.NewRecoveryClient()
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
-	defer cancel()
-	report, err := client.Recover(ctx)
-	if errors.Is(err, recovery.ErrSingleSurvivor) {
-		logEvent(s.t, "repeat the recovery with --trust-single-survivor after: %v", err)
-		client.TrustsSingleSurvivor = true
-		report, err = client.Recover(ctx)
+var errOldRecoveryPoint = errors.New("the recovery point is too old")
+
+// checkRecoveryPoint sets statusRecoveryPoint, also if it returns errOldRecoveryPoint.
+func (s *simulation) checkRecoveryPoint() error {
+	start := time.Now()
+	status, err := s.getStatus()
+	if err != nil {
+		return err
 	}
-	logEvent(s.t, "recovered control %+v and index %+v", report.Control, report.Index)
-	s.checkRecoveryReport(report)
+	age := time.Duration(status.Recovery.PointAgeSeconds * float64(time.Second))
+	s.statusRecoveryPoint = start.Add(-maxStatusAge - age).UnixNano()
+	if age > cluster.MaxRecoveryPointAge {
+		return fmt.Errorf("%w: its age is %v", errOldRecoveryPoint, age)
+	}
+	return nil
+}
+
+// requireRecentRecoveryPoint accepts the first status. It waits for a newer recovery point only after an overflow.
+func (s *simulation) requireRecentRecoveryPoint() {
+	s.waitUntil("health shows a recent recovery point", func() error {
+		err := s.checkRecoveryPoint()
+		if errors.Is(err, errOldRecoveryPoint) && !s.hasSmallChangeBuffers {
+			s.t.Fatalf("FAILURE: %v", err)
+		}
+		return err
+	})
+}
+
+// recoverMetadata shortens the last loss window to the recovery points that the command reports for both stores.
+// An overflow stops the recovery point (I16), so after a reported gap only those points and the last status bound the loss.
+func (s *simulation) recoverMetadata(timeout time.Duration) error {
+	report, err := s.runRecover(timeout, false)
+	if errors.Is(err, recovery.ErrSingleSurvivor) {
+		if !s.hasSingleNewestSurvivor() {
+			s.t.Errorf("FAILURE: no survivor is ahead of all others, but recover gave: %v", err)
+		}
+		report, err = s.runRecover(timeout, true)
+	}
+	for _, result := range []*recovery.Result{report.Control, report.Index} {
+		if result != nil && len(result.Gaps) > 0 && !s.hasSmallChangeBuffers {
+			s.t.Errorf("FAILURE: recover reports the gaps %q, expected none", result.Gaps)
+		}
+	}
+	if err == nil && report.Control != nil && report.Index != nil && len(s.lossWindows) > 0 {
+		window := &s.lossWindows[len(s.lossWindows)-1]
+		if len(report.Control.Gaps)+len(report.Index.Gaps) > 0 {
+			window.start = s.statusRecoveryPoint
+		}
+		pointMs := max(0, min(report.Control.Point.UnixMilli(), report.Index.Point.UnixMilli()))
+		window.start = max(window.start, min(window.end, pointMs*int64(time.Millisecond)))
+	}
 	return err
 }
 
-// checkRecoveryReport allows no gap, and shortens the loss window to the recovery point if report has that of both stores.
-func (s *simulation) checkRecoveryReport(report recovery.Report) {
-	for _, result := range []*recovery.Result{report.Control, report.Index} {
-		if result != nil && len(result.Gaps) > 0 {
-			s.t.Errorf("FAILURE: the recovery reports the gaps %q, expected none", result.Gaps)
+func (s *simulation) runRecover(timeout time.Duration, trustsSingleSurvivor bool) (recovery.Report, error) {
+	client := s.cluster.NewRecoveryClient()
+	defer client.Close()
+	client.TrustsSingleSurvivor = trustsSingleSurvivor
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
+	defer cancel()
+	report, err := client.Recover(ctx)
+	logEvent(s.t, "command recover: control %+v, index %+v, error %v", report.Control, report.Index, err)
+	return report, err
+}
+
+// hasSingleNewestSurvivor reports whether, in some group without a quorum, one replica has applied more entries than all
+// others. Only then may the runbook ask for --trust-single-survivor.
+func (s *simulation) hasSingleNewestSurvivor() bool {
+	for _, role := range replicatedRoles {
+		hosts, _ := listHosts(s.cluster, role)
+		replicasByGroup := map[uint64][]replication.ReplicaStatus{}
+		for _, host := range hosts {
+			for _, status := range host.ListReplicas() {
+				replicasByGroup[status.Descriptor.GroupId] = append(replicasByGroup[status.Descriptor.GroupId], status)
+			}
+		}
+		for _, replicas := range replicasByGroup {
+			slices.SortFunc(replicas, func(a, b replication.ReplicaStatus) int { return cmp.Compare(b.AppliedIndex, a.AppliedIndex) })
+			isSingle := len(replicas) == 1 || replicas[0].AppliedIndex > replicas[1].AppliedIndex
+			if isSingle && len(listSurvivingVoters(hosts, replicas[0].Descriptor)) < quorumSize {
+				return true
+			}
 		}
 	}
-	if report.Control != nil && report.Index != nil {
-		pointMs := max(0, min(report.Control.Point.UnixMilli(), report.Index.Point.UnixMilli()))
-		s.lossWindow.start = max(s.lossWindow.start, min(s.lossWindow.end, pointMs*int64(time.Millisecond)))
-	}
+	return false
 }

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/repair"
@@ -29,7 +31,7 @@ func newAdminClient(cluster *testcluster.Cluster) *adminapi.Client {
 }
 
 // addOperator adds an operator who acts several times a second, while snapshots and repairs take seconds.
-func (s *schedule) addOperator() {
+func (s *schedule) addOperator(offset time.Duration) {
 	j := s.injector
 	s.operator = &operator.Operator{
 		Nodes: s.cluster.Config.Nodes, Machines: machines{j}, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
@@ -38,7 +40,7 @@ func (s *schedule) addOperator() {
 	}
 	delays := map[fault.Point]time.Duration{replication.PointSnapshotBeforeInstall: s.drawLength(), repair.PointBeforeWrite: s.drawLength()}
 	interval := choose(s.random, 10*time.Millisecond, 200*time.Millisecond, time.Second)
-	s.add(quietDuration, func() {
+	s.add(offset, func() {
 		j.setPointDelays(delays)
 		j.background.Go(func() {
 			for !j.hasEnded() {
@@ -47,6 +49,33 @@ func (s *schedule) addOperator() {
 			}
 		})
 	}, "metadata fault operator: an operator acts every %v, with delays %v", interval, delays)
+}
+
+// The damage precedes the operator's first request, and nobody approved it. It is not silent, so the guards must allow for it.
+func TestOperatorBesideDamage(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/4), func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 15))
+		options := drawOptions(seed, random)
+		options.ChangeBufferBytes = 0
+		s := newSimulation(t, options)
+		s.plan = &schedule{injector: s.injector, cluster: s.cluster, random: random, suspectIndexDisks: map[int]bool{}}
+		offset := drawDuration(random, quietDuration, faultDuration/2)
+		s.plan.addVisibleDamage(offset)
+		s.plan.addOperator(offset + drawDuration(random, time.Millisecond, time.Second))
+		defer s.startTasks(s.watchHealth, s.trackWitnesses, s.trackRecoveryExtents)()
+		s.verify(s.runPlan())
+	})
+}
+
+// addVisibleDamage wipes some or all machines of a site, and empties a drive of another.
+func (s *schedule) addVisibleDamage(offset time.Duration) {
+	members := s.cluster.ListSite(s.random.IntN(cluster.SiteCount))
+	for _, index := range members[s.random.IntN(len(members)):] {
+		s.addDiskReplacement(index, offset, s.cluster.NewEmptyDisks(index), "every disk")
+	}
+	index := s.drawStorageNode(func(index int) bool { return !slices.Contains(members, index) })
+	driveIndex := s.random.IntN(len(s.cluster.Config.Nodes[index].Drives))
+	s.add(offset, func() { s.cluster.Disks(index).Drives[driveIndex].Empty() }, "empty drive %d of %s", driveIndex+1, s.formatNodes(index))
 }
 
 // machines implements operator.Machines.
@@ -138,12 +167,16 @@ func (s *simulation) countFewestHolders(hosts map[uint32]*replication.Host) int 
 	return fewest
 }
 
+func (s *simulation) getStatus() (adminapi.Status, error) {
+	ctx, cancel := newCheckContext()
+	defer cancel()
+	return adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
+}
+
 // checkHealthy requires that a converged cluster reports no finding, except that one key can exceed
 // the schedules' range_max_bytes.
 func (s *simulation) checkHealthy() error {
-	ctx, cancel := newCheckContext()
-	defer cancel()
-	status, err := adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
+	status, err := s.getStatus()
 	hasOtherReason := func(affected string) bool { return !strings.Contains(affected, "too few objects to divide") }
 	if slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool {
 		return finding.ID != "RANGE_CANNOT_SPLIT" || slices.ContainsFunc(finding.Affected, hasOtherReason)

@@ -11,33 +11,11 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/internal/timing"
 )
-
-type shardFile struct {
-	filesystem *drivefs.Memory
-	extentID   uint64
-	slot       int
-}
-
-// readValidBlocks returns nil unless all blockCount blocks from firstBlock on have valid trailers.
-func (f shardFile) readValidBlocks(firstBlock, blockCount uint32) []byte {
-	file, err := f.filesystem.Open(drive.ShardFilePath(f.extentID, f.slot), drivefs.ModeRead)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	blocks := make([]byte, blockCount*drive.BlockSize)
-	_, _ = file.ReadAt(blocks, int64(firstBlock)*drive.BlockSize) // A block that was not read is invalid.
-	if !drive.VerifyBlocks(blocks, f.extentID, f.slot, firstBlock).AllValid() {
-		return nil
-	}
-	return blocks
-}
 
 // recoveryExtentTracker learns from the drives' bytes which stripes of recovery extents were durable. No index row
 // refers to those stripes, so a search of the index cannot show their loss.
@@ -58,7 +36,7 @@ func (s *simulation) listRecoveryFiles() map[uint64][]shardFile {
 	for _, nodeIndex := range s.cluster.ListNodes() {
 		for _, filesystem := range s.cluster.Disks(nodeIndex).Drives {
 			for _, entry := range listShardFiles(filesystem) {
-				file := shardFile{filesystem: filesystem}
+				file := shardFile{filesystem: filesystem, nodeIndex: nodeIndex}
 				_, err := fmt.Sscanf(path.Base(entry.Name), "%x.%d", &file.extentID, &file.slot)
 				if err == nil && cluster.IsRecoveryExtent(file.extentID) {
 					files[file.extentID] = append(files[file.extentID], file)

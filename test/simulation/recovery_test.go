@@ -2,12 +2,10 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
@@ -15,18 +13,13 @@ import (
 
 // TestMetadataRecovery destroys index disks after splits and restarts under load, and recovers under load. The loss
 // follows the last write by 10 s, so the whole history must be linearizable.
-func TestMetadataRecovery(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runMetadataRecovery(t, seed) })
-		})
-	}
-}
+func TestMetadataRecovery(t *testing.T) { runSeeds(t, max(1, *seedCount/4), runMetadataRecovery) }
 
 func runMetadataRecovery(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 3))
-	s := newSimulation(t, drawOptions(seed, random))
+	options := drawOptions(seed, random)
+	options.ChangeBufferBytes = 0 // The log must have no gap.
+	s := newSimulation(t, options)
 	s.plan = &schedule{suspectIndexDisks: map[int]bool{}}
 	nodes := s.cluster.ListNodes()
 	var workloads sync.WaitGroup

@@ -26,7 +26,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/repair"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
@@ -58,20 +57,11 @@ type schedule struct {
 	suspectIndexDisks map[int]bool
 	restoredMachines  []int
 	operator          *operator.Operator
+	// unmountsAllIndexDisks is set if the nodes cannot tell a temporary fault from a loss of all metadata.
+	unmountsAllIndexDisks bool
 	// The caller sets foreignImages before it runs the events, if needsForeignImages is set.
 	needsForeignImages bool
 	foreignImages      map[int]storedamage.Image
-}
-
-// needsAttestation reports whether the voters of a site and one more can be lost, after which
-// restarted survivors need the operator's attestation (I10).
-func (s *schedule) needsAttestation() bool {
-	var lostCounts [cluster.SiteCount]int
-	for index := range s.suspectIndexDisks {
-		lostCounts[index%cluster.SiteCount]++
-	}
-	highestCount := slices.Max(lostCounts[:])
-	return highestCount >= placement.VotersPerSite && len(s.suspectIndexDisks) > highestCount
 }
 
 type siteOutage struct {
@@ -307,7 +297,7 @@ func refuseAllocation(operation errorfs.Op) error {
 // addBucketSplit puts the object of a bucket that the model will create, and the record of that bucket's
 // deletion, in different ranges.
 func (s *schedule) addBucketSplit() {
-	const firstBucketOffset, bucketCount = 2, 6
+	const firstBucketOffset, bucketCount = 3, 6
 	s.addSplitAt(s.drawNode(), 0, index.Key{BucketID: s.cluster.BucketID + firstBucketOffset + s.random.Uint64N(bucketCount), Name: apimodel.BucketObjectKey})
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
@@ -31,27 +32,46 @@ const faultDuration = 20 * time.Second
 // side of it. A wrong deletion of a sealed extent is complete after it.
 const collectionDuration = 17 * time.Second
 
+// readRecoveryTimeout bounds the time from the end of the faults, or from an attestation, until every key is readable.
+const readRecoveryTimeout = 20 * time.Second
+
 // simulation is one run of one schedule.
 type simulation struct {
-	t               *testing.T
-	cluster         *testcluster.Cluster
-	injector        *injector
-	workload        *workload
-	modelWorkload   *apimodel.Workload
-	plan            *schedule
-	witnesses       witnessTracker
-	progress        checkProgress
-	clusterID       uint64
-	lossWindow      lossWindow
-	lostStripes     lostStripeChecks
+	t             *testing.T
+	cluster       *testcluster.Cluster
+	injector      *injector
+	workload      *workload
+	modelWorkload *apimodel.Workload
+	plan          *schedule
+	witnesses     witnessTracker
+	clusterID     uint64
+	lostStripes   lostStripeChecks
+
+	consistencyProgress, auditProgress checkProgress
+	// hasSmallChangeBuffers reports that the change log can have gaps.
+	hasSmallChangeBuffers bool
+
+	deletions       deletionWorkload
+	rotatedKeys     rotatedKeyList
 	recoveryExtents recoveryExtentTracker
+	lossWindows     []lossWindow
+	// statusRecoveryPoint is the recovery point that the last status reported, in the recorder's time.
+	statusRecoveryPoint int64
+	// missingEvidenceStart is zero unless the last status had EVIDENCE_MISSING.
+	missingEvidenceStart time.Time
+	// lastInterventionTime is that of the operator's last attestation.
+	lastInterventionTime time.Time
 }
 
-func TestSchedules(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+func TestSchedules(t *testing.T) { runSeeds(t, *seedCount, runSchedule) }
+
+// runSeeds runs test in virtual time, in parallel for count seeds.
+func runSeeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runWithWatchdog(t, func(t *testing.T) { runSchedule(t, seed) })
+			runWithWatchdog(t, func(t *testing.T) { test(t, seed) })
 		})
 	}
 }
@@ -101,6 +121,9 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 	if seed%3 > 0 {
 		options.MemTableBytes = 32 << 10 // several flushes per schedule
 	}
+	if seed%13 == 5 || seed%13 == 6 {
+		options.ChangeBufferBytes = 16 << 10 // It overflows under load, and whenever the log stalls.
+	}
 	if *isDebug {
 		options.LogLevel = slog.LevelDebug
 	}
@@ -109,6 +132,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s := &simulation{t: t, injector: newInjector(t), witnesses: witnessTracker{links: map[link]linkHistory{}}}
+	s.hasSmallChangeBuffers = options.ChangeBufferBytes != 0
 	s.recoveryExtents.durableBlockCounts = map[uint64]uint32{}
 	options.Hook, options.Log = s.injector.reachPoint, logInspector{s}
 	s.cluster = testcluster.New(t, options)
@@ -125,76 +149,140 @@ func runSchedule(t *testing.T, seed uint64) {
 	options := drawOptions(seed, random)
 	logEvent(t, "options %+v", options)
 	s := newSimulation(t, options)
+	s.createDeletionWorkload(seed)
 	plan := drawSchedule(s.injector, random)
 	s.plan = plan
 	if plan.needsForeignImages {
 		plan.foreignImages = buildForeignImages(t, options)
 	}
 
-	var oracle sync.WaitGroup
-	oracleContext, stopOracle := context.WithCancel(t.Context())
-	defer oracle.Wait()
-	defer stopOracle()
-	oracle.Go(func() { s.watchHealth(oracleContext) })
-	oracle.Go(func() { s.trackWitnesses(oracleContext) })
-	oracle.Go(func() { s.trackRecoveryExtents(oracleContext) })
+	defer s.startTasks(s.watchHealth, s.trackWitnesses, s.trackRecoveryExtents)()
 
+	// These have their own source, so that they do not shift the draws of the faults.
+	phaseRandom := rand.New(rand.NewPCG(seed, 11))
+	hasCommands := phaseRandom.IntN(2) == 0
+	hasProlongedFault := phaseRandom.IntN(4) == 0
+	initialSettings := callAdminUntilSuccess(s, adminapi.GetSettings, adminapi.Empty{}).Values
+	if phaseRandom.IntN(3) == 0 {
+		s.extendQuarantine()
+	}
+
+	tasks := []func(context.Context){func(ctx context.Context) { s.sendDeletions(ctx, 500*time.Millisecond) }}
+	if hasCommands {
+		tasks = append(tasks, func(ctx context.Context) { s.runCommands(ctx, rand.New(rand.NewPCG(seed, 12)), time.Second) })
+	}
+	checkOptions := s.runPlan(tasks...)
+	if hasMetadataLoss(seed) {
+		s.readBack(checkOptions)
+		s.loseAndRecoverMetadata(rand.New(rand.NewPCG(seed, 9)))
+	}
+	// With hundreds of ranges, the later phases take minutes of CPU.
+	if *isLong || options.Settings["range_max_bytes"] != "4KiB" {
+		s.runLaterPhases(seed, hasProlongedFault, phaseRandom, checkOptions)
+	}
+	s.changeSettings(map[string]string{"quarantine_period": initialSettings["quarantine_period"], "erasure_period": initialSettings["erasure_period"]})
+	s.verify(checkOptions)
+}
+
+// runLaterPhases adds a prolonged fault or a command to some converged clusters, and ends with the loss of all metadata.
+func (s *simulation) runLaterPhases(seed uint64, hasProlongedFault bool, random *rand.Rand, checkOptions history.Options) {
+	s.waitUntilConverged(checkOptions)
+	if hasProlongedFault {
+		s.runProlongedFault(rand.New(rand.NewPCG(seed, 13)))
+		s.waitUntilConverged(checkOptions)
+	} else if len(s.cluster.Node(0).Control.Map().Cells) == 2 {
+		choose(random, s.loseCellAndMountOldDisks, func() { s.stopCellAndRecover(random) })()
+		s.waitUntilConverged(checkOptions)
+	} else if random.IntN(6) == 0 {
+		s.acceptDataLossOfIntactCluster()
+		s.waitUntilConverged(checkOptions)
+	}
+	s.verifyAfterCollection(checkOptions)
+	s.destroyAndRecoverAllMetadata(rand.New(rand.NewPCG(seed, 14)))
+}
+
+// runPlan runs the workloads and tasks during the faults of s.plan, ends the faults, and returns what the history must satisfy.
+func (s *simulation) runPlan(tasks ...func(context.Context)) history.Options {
+	plan := s.plan
 	var workloads sync.WaitGroup
-	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)
+	ctx, cancel := context.WithTimeout(s.t.Context(), faultDuration)
 	defer cancel()
 	workloads.Go(func() { s.workload.sendRequests(faultDuration) })
 	workloads.Go(func() { s.modelWorkload.Run(ctx) })
+	for _, task := range tasks {
+		workloads.Go(func() { task(ctx) })
+	}
 	start := s.workload.recorder.Now()
 	s.injector.runEvents(plan.events, faultDuration)
 	checkOptions := history.Options{RequireReadBack: true}
 	if plan.outage != nil {
 		time.Sleep(time.Second) // the last requests end with the site still gone
-		outage := history.Outage{Start: start + int64(plan.outage.start), End: s.workload.recorder.Now()}
-		for _, index := range s.cluster.ListSite(plan.outage.site) {
-			outage.FailedEndpoints = append(outage.FailedEndpoints, s.cluster.Config.Nodes[index].Name)
-		}
-		checkOptions.Outages = []history.Outage{outage}
+		checkOptions.Outages = []history.Outage{s.describeOutage(start+int64(plan.outage.start), s.cluster.ListSite(plan.outage.site))}
 	}
 	s.injector.endFaults()
 	workloads.Wait()
 	if plan.operator != nil {
 		s.waitUntil("the operator's drains and removals are taken back", plan.operator.Finish)
 	}
-	if hasMetadataLoss(seed) {
-		s.readBack(checkOptions)
-		s.loseAndRecoverMetadata(rand.New(rand.NewPCG(seed, 9)))
-	}
-	s.verify(checkOptions)
+	return checkOptions
 }
 
 // verify checks the package's requirements.
 func (s *simulation) verify(checkOptions history.Options) {
+	s.waitUntilConverged(checkOptions)
+	s.verifyAfterCollection(checkOptions)
+	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
+	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
+	s.waitUntil("every undeleted key is deleted", s.deletions.deleteAllKeys)
+	recoveryExtents := harness.RecoveryExtentBound{}
+	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
+}
+
+func (s *simulation) waitUntilConverged(checkOptions history.Options) {
 	s.readBack(checkOptions)
 	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
 	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
+}
+
+func (s *simulation) verifyAfterCollection(checkOptions history.Options) {
 	time.Sleep(collectionDuration)
 	s.waitUntil("the audit completes", s.checkAudit)
 	s.waitUntil("health is ok", s.checkHealthy)
-	report := s.readBack(checkOptions)
-	s.waitUntil("every key of the model reads back", s.modelWorkload.ReadBack)
-	if err := s.modelWorkload.Check(); err != nil {
-		s.t.Fatalf("FAILURE: %v", err)
-	}
-	s.waitUntil("every unrecoverable stripe is proved unreferenced", s.lostStripes.checkCompletion)
-	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
-	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
-	recoveryExtents := harness.RecoveryExtentBound{}
-	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
+	// A healthy cluster answers every read at the first attempt.
+	requireNoError(s.t, s.workload.readAllKeys())
+	report := s.checkHistory(checkOptions)
+	requireNoError(s.t, s.modelWorkload.ReadBack())
+	requireNoError(s.t, s.modelWorkload.Check())
+	s.waitUntil("every undecodable stripe is proved unreferenced", s.lostStripes.checkCompletion)
 	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.ResponseCounts())
 	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
 		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")
 	}
 }
 
-func (s *simulation) readBack(checkOptions history.Options) *history.Report {
-	s.waitUntil("every key reads back", s.workload.readAllKeys)
-	report := history.Check(checkOptions, s.workload.recorder.History().AllowLostWrites(s.lossWindow.start, s.lossWindow.end))
+// readBack follows the end of faults. A read that starts readRecoveryTimeout after them must succeed.
+func (s *simulation) readBack(checkOptions history.Options) {
+	s.lastInterventionTime = time.Now()
+	s.waitUntil("every key reads back", func() error {
+		delay := time.Since(s.lastInterventionTime)
+		err := s.workload.readAllKeys()
+		if err != nil && delay > readRecoveryTimeout && s.missingEvidenceStart.IsZero() {
+			s.logClusterState(0)
+			s.t.Fatalf("FAILURE: a read failed %v after the faults: %v", delay, err)
+		}
+		return err
+	})
+	s.checkHistory(checkOptions)
+}
+
+func (s *simulation) checkHistory(checkOptions history.Options) *history.Report {
+	checkOptions.RefusalsHaveNoEffect = true
+	recorded := s.workload.recorder.History()
+	for _, window := range s.lossWindows {
+		recorded = recorded.AllowLostWrites(window.start, window.end)
+	}
+	report := history.Check(checkOptions, recorded)
 	if err := report.Err(); err != nil {
 		s.t.Fatalf("FAILURE: %v", err)
 	}
@@ -207,7 +295,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			s.logClusterState()
+			s.logClusterState(0)
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
 		s.replaceRemovedDrives()
@@ -218,7 +306,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 }
 
 // defectPattern matches the log records of defects that the cluster would repair and so hide.
-var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|differs? from the majority|wrong parity|handler panicked`)
+var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|differs? from the majority|wrong parity|are unrecoverable|handler panicked`)
 
 // logInspector passes the nodes' log records to the test's output.
 type logInspector struct{ *simulation }

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/history"
@@ -21,28 +19,19 @@ import (
 
 // TestUndeleteAndErasure restores deleted versions, deletes them again and erases them. Load, stops, partitions and
 // crash points accompany the undelete and the erasure.
-func TestUndeleteAndErasure(t *testing.T) {
-	if *seedCount < 4 {
-		t.Skip("runs one seed for every four of -seed-count")
-	}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runWithWatchdog(t, func(t *testing.T) { runUndeleteAndErasure(t, seed) })
-		})
-	}
-}
+func TestUndeleteAndErasure(t *testing.T) { runSeeds(t, max(1, *seedCount/4), runUndeleteAndErasure) }
 
 func runUndeleteAndErasure(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 4))
 	options := drawOptions(seed, random)
 	options.Settings["quarantine_period"] = "5m"
 	delete(options.Settings, "erasure_period")
+	options.ChangeBufferBytes = 0 // Every version must return.
 	s := newSimulation(t, options)
 	versions, err := s.modelWorkload.PutDeletedVersions()
 	requireNoError(t, err)
 	since := time.Now().Add(time.Second)
-	time.Sleep(cluster.MaxRecoveryPointAge) // The first checkpoint must precede the deletions.
+	time.Sleep(2 * time.Second) // The deletions of the setup precede since.
 	requireNoError(t, versions.Delete())
 	time.Sleep(cluster.MaxRecoveryPointAge)
 	s.runWithFaults(random, func() {
@@ -94,13 +83,7 @@ func (s *simulation) runWithFaults(random *rand.Rand, action func()) {
 }
 
 func (s *simulation) undeleteVersions(since time.Time) error {
-	client := s.cluster.NewRecoveryClient()
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
-	defer cancel()
-	_, err := client.Undelete(ctx, recovery.UndeleteRequest{
-		Bucket: apimodel.DeletedBucket, Prefix: apimodel.DeletedPrefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch",
-	}, func(outcome recovery.UndeletedObject) { logEvent(s.t, "undelete: %+v", outcome) })
+	_, err := s.undelete(recovery.UndeleteRequest{Bucket: apimodel.DeletedBucket, Prefix: apimodel.DeletedPrefix, Since: since})
 	return err
 }
 

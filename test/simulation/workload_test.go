@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -67,20 +68,29 @@ func newModelWorkload(cluster *testcluster.Cluster, seed uint64) *apimodel.Workl
 	config := apimodel.Config{
 		Region: cluster.Config.Region, AccessKey: cluster.RootKey.AccessKey, SecretKey: cluster.RootKey.SecretKey,
 		Dial: cluster.Dial, Timeout: 30 * time.Second, MeanInterval: 250 * time.Millisecond, Seed: seed,
-	}
-	for _, member := range cluster.Config.Nodes {
-		if member.S3Address != "" {
-			config.Endpoints = append(config.Endpoints, "http://"+member.S3Address)
-		}
+		Endpoints: listEndpoints(cluster),
 	}
 	return apimodel.New(config)
 }
 
+func listEndpoints(cluster *testcluster.Cluster) (urls []string) {
+	for _, member := range cluster.Config.Nodes {
+		if member.S3Address != "" {
+			urls = append(urls, "http://"+member.S3Address)
+		}
+	}
+	return urls
+}
+
 // sendRequests starts requests for the given time, and waits for their ends.
 func (w *workload) sendRequests(duration time.Duration) {
+	w.sendRequestsUntilCanceled(context.Background(), duration)
+}
+
+func (w *workload) sendRequestsUntilCanceled(ctx context.Context, duration time.Duration) {
 	var requests sync.WaitGroup
 	lastKeyNumber := overwrittenKeyCount
-	for end := time.Now().Add(duration); time.Now().Before(end); {
+	for end := time.Now().Add(duration); time.Now().Before(end) && ctx.Err() == nil; {
 		gateway, key := w.random.IntN(len(w.clients)), formatKey(w.random.IntN(overwrittenKeyCount))
 		draw := w.random.IntN(100)
 		if draw < 15 {
