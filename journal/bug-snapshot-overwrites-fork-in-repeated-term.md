@@ -22,4 +22,4 @@ The recipient of a snapshot or a removal compares that list with its own, which 
 
 ## Cost
 Three positions with digests for each term, in place of two without. The fields exist in release 0.3.0, which ignores them here.
-Terms that 0.3.0 has truncated have no digests, and a fork that is over 64 terms old is still hidden.
+Terms that 0.3.0 has truncated have no digests.

@@ -24,7 +24,7 @@ commit index. The same six voters must restart unaided after a plain power loss,
 Comparing terms in appends was the first design. Four cases escape it.
 
 - **A snapshot hides the fork.** Its position is later than the replica's in index and term. Snapshots now list the
-  entries around the last 64 changes of the term.
+  entries around the [changes of the term](bug-snapshot-hid-old-fork.md).
 - **A removal hides it too.** In a test, spares replaced the intact site, which deleted its replicas on its return.
   The successors' replies now carry the same list.
 - **The term repeats.** The restored voters can elect a second leader for a lost term. Appends carry the proposal ID of the
@@ -88,5 +88,4 @@ the release of a witnessed counter, and the absence of a peer that sends but rec
 - Copies of whole machines that were taken within about 2 s before their witnesses failed, and simultaneous copies of most
   running voters in two sites, look like a power loss. They are found only when an intact replica returns.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
-- A snapshot hides a fork that is more than 64 terms old.
 - The evidence protocol is tested, not model-checked.

@@ -26,6 +26,7 @@ const (
 	suffixDiverged      = 'v'
 	suffixTermHistory   = 'w'
 	suffixContradiction = 'x'
+	suffixTermArchive   = 'y'
 )
 
 // The second byte of the keys under prefixStore.

@@ -50,27 +50,6 @@ func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
 	})
 }
 
-func TestSnapshotRevealsAForkThatIsOver64TermsOld(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `timeout while waiting until the replicas are contradicted`})
-	runCluster(t, clusterOptions{maxLogBytes: 8 << 10}, func(_ *testing.T, c *testCluster) {
-		c.restoreWithoutWitness(func() {
-			c.putMany("lost", 10, 1)
-			time.Sleep(evidenceDelay)
-			c.Crash(listSiteNodes(1)...)
-		})
-		for range 45 {
-			c.moveLeader(rootGroupID, 1)
-			c.put("key", "a")
-			c.moveLeader(rootGroupID, 4)
-			c.put("key", "b")
-		}
-		c.putMany("new", 10, 2000)
-		c.Network.Heal()
-		c.Start(listSiteNodes(1)...)
-		c.waitForContradiction(listSiteNodes(1)...)
-	})
-}
-
 func TestReplicaWithAWrongRowDoesNotServeIt(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "", expected "a"`})
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {

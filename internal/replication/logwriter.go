@@ -150,6 +150,7 @@ func (r *replica) truncateLog(index uint64) {
 	previousIndex := r.log.truncated.index
 	previousHistory := r.log.termHistory
 	r.log.truncate(index)
+	r.log.archiveTermHistory()
 	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.encodePosition(index)}
 	if r.log.termHistory != previousHistory {
 		write.termHistory = r.log.termHistory

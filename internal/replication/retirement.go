@@ -68,6 +68,7 @@ func (r *replica) pollSuccessors() {
 	for _, nodeID := range r.retirement.nodeIDs {
 		r.host.queueMessage(nodeID, &pb.Message{
 			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: r.retirement.key,
+			Index: r.hardState.commit,
 		})
 	}
 }
@@ -90,6 +91,10 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 	if found && descriptor.GroupId == request.GroupId {
 		r := h.replicaTable.byGroupID[request.GroupId]
 		response.TermHistory = r.log.extendTermHistory(r.hardState.commit)
+		// Release 0.3.0 sends no commit index.
+		if recent := response.TermHistory.GetPositions(); len(recent) > 0 && request.Index != 0 && request.Index <= recent[len(recent)/2].Index {
+			response.TermHistory = r.log.prependTermArchive(response.TermHistory)
+		}
 	}
 	h.reply(nodeID, request, response)
 }

@@ -253,7 +253,9 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		} else if applied.index > r.log.truncated.index {
 			r.log.truncate(applied.index)
 		}
+		r.protectedIndex = min(r.protectedIndex, r.log.lastIndex()) // protectLogs also runs during the install.
 		r.log.termHistory = session.offer.TermHistory
+		r.log.archiveTermHistory()
 		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()

@@ -71,7 +71,7 @@ func (h *Host) startQueuedSnapshots() {
 		observerParts := h.config.Observer.ExportState(r.groupID)
 		h.sendingSnapshotCount++
 		r.runningSnapshotCount++
-		history := r.log.extendTermHistory(r.hardState.commit)
+		history := r.log.prependTermArchive(r.log.extendTermHistory(r.hardState.commit))
 		h.goroutines.Go(func() {
 			defer view.Close()
 			index, err := h.sendSnapshot(view, observerParts, history, recipient)

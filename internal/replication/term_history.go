@@ -1,14 +1,23 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// maxTermHistoryPositions covers the last 64 changes of the term.
-const maxTermHistoryPositions = 3 * 64
+// A term history has up to three positions for each change of the term.
+const (
+	// recentTermHistoryPositions stay in memory. The earlier ones are only in the store's term archive.
+	recentTermHistoryPositions = 3 * 64
+	archiveStepPositions       = 3 * 16
+	// maxTermHistoryPositions bounds the archive and a message to about 1 MiB.
+	maxTermHistoryPositions = 3 << 14
+)
 
 // extendTermHistory returns the term history of the entries up to lastIndex, which are committed. It
 // returns l.termHistory itself, which is immutable, if the untruncated ones add no position.
@@ -38,7 +47,38 @@ func (l *raftLog) extendTermHistory(lastIndex uint64) *pb.TermHistory {
 	if len(positions) == len(known) {
 		return l.termHistory
 	}
+	return &pb.TermHistory{Positions: positions}
+}
+
+// prependTermArchive returns the archived positions that precede history, and then history, up to the maximum.
+func (l *raftLog) prependTermArchive(history *pb.TermHistory) *pb.TermHistory {
+	archive := &pb.TermHistory{}
+	err := l.store.readMessage(makeStateKey(l.groupID, suffixTermArchive), archive)
+	if !errors.Is(err, pebble.ErrNotFound) {
+		failStoreOnError(err)
+	}
+	recent := history.GetPositions()
+	positions := slices.DeleteFunc(archive.Positions, func(position *pb.LogPosition) bool {
+		return len(recent) > 0 && position.Index > recent[0].Index
+	})
+	positions = append(positions, recent...)
 	return &pb.TermHistory{Positions: positions[max(0, len(positions)-maxTermHistoryPositions):]}
+}
+
+// archiveTermHistory moves the earliest positions of l.termHistory from memory to the store, if it has too many.
+// The commit bypasses the log writer, so that prependTermArchive finds them at once.
+func (l *raftLog) archiveTermHistory() {
+	positions := l.termHistory.GetPositions()
+	excessCount := len(positions) - recentTermHistoryPositions
+	if excessCount < archiveStepPositions {
+		return
+	}
+	archive := l.prependTermArchive(&pb.TermHistory{Positions: positions[:excessCount]})
+	l.termHistory = &pb.TermHistory{Positions: slices.Clone(positions[excessCount:])}
+	batch := newBatch(l.store.database, nil)
+	batch.setMessage(makeStateKey(l.groupID, suffixTermHistory), l.termHistory)
+	batch.setMessage(makeStateKey(l.groupID, suffixTermArchive), archive)
+	failStoreOnError(l.store.commit(batch, pebble.NoSync))
 }
 
 // endsWithStartOfTerm reports whether the last of positions is at index, and is the first entry of its term.
@@ -50,6 +90,14 @@ func endsWithStartOfTerm(positions []*pb.LogPosition, index uint64) bool {
 // compareTermHistory returns an error if a log with positions cannot hold the local entries up to keptIndex.
 // It also covers the truncated ones. A history digest of 0 is unknown.
 func (l *raftLog) compareTermHistory(positions []*pb.LogPosition, keptIndex uint64) error {
+	if len(positions) >= maxTermHistoryPositions && positions[0].Index > keptIndex {
+		return fmt.Errorf("its term history begins at entry %d, so it cannot be compared with the local log up to entry %d", positions[0].Index, keptIndex)
+	}
+	for _, other := range positions {
+		if other.Index <= keptIndex && l.hasOtherHistory(other.Index, other.HistoryDigest) {
+			return fmt.Errorf("its entry %d of term %d has another history digest than the local one", other.Index, other.Term)
+		}
+	}
 	for _, own := range l.extendTermHistory(keptIndex).GetPositions() {
 		if own.Index > keptIndex { // The history that came with a snapshot can be ahead of the log.
 			break
