@@ -83,9 +83,39 @@ Three alternating runs of 2 s on a 32-core machine with a load average near 40, 
 `scripts/check-mutations` removes 26 of these rules in turn, and a test fails for each. Two removals went unnoticed at first:
 the release of a witnessed counter, and the absence of a peer that sends but receives nothing. Their tests were rewritten.
 
+## Runs that no voter can distinguish
+
+A rule sees only the disks and messages of the running voters. In each pair below they are the same, run A has no restore and should be served, and in run B
+service returns an old value. Every run B is within the promised bound of a site and a drive, with crashes and partitions. The copies are of whole machines, so the data drives agree with them.
+Sites are X, Y and Z.
+
+| Case | Run A | Run B | Present rule |
+| --- | --- | --- | --- |
+| Unwitnessed restore | All nodes lose power. X and Z restart. | Z crashes, and X is copied at that instant. X and Y commit. X is restored, and restarts with Z, while Y is cut off. | Serves: wrong in B |
+| The same, with stopped nodes | All nodes are stopped. X and Z start. | All are stopped, and X is copied. X and Y start and commit. X is restored, and starts with Z. | Serves: wrong in B |
+| Staggered crashes | X crashes, and Y later. X returns and is confirmed. Z crashes. Y returns. | Y is copied while it is down. X is cut off, which looks like the crash of Z. Y starts, and commits with Z. Y is restored, and reaches only X. | Waits in A |
+| Five voters left | Four voters are down. A fifth, V, restarts. | The four are only cut off. V is copied, loses the running four and reaches the other four, and commits with them. V is restored, and reaches the running four again. | Waits in A |
+
+The runs B are `TestUnwitnessedRestoreServesNoOldValue`, which is expected to fail, `TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite` and `TestFourConfirmedVotersAndARestoredOneElectNoLeader`.
+A rule must therefore refuse both runs of a pair, serve both, or refuse the commit in B.
+
+| Rule | What it breaks |
+| --- | --- |
+| Refuse the first two runs A | Any four restarted voters of one site and one more drive may be restored. Their number and that of the absent voters must then stay below five. After a power loss, one dead index drive would need `attest`, and so would two restarts during a site outage. |
+| Refuse the commit in B, by larger quorums | A commit and an election must share five voters. With elections by six, a commit needs eight, so a site outage stops all writes, and all elections, which need a commit before the first read. |
+| Shorten the lag, or sync a data drive before each acknowledgment | Nothing is gained for whole machines: the copy in B has no lag at all, and includes the data drives. |
+| Accept a confirmed voter as a witness although it was absent | It is wrong in the third run B. Confirmation covers the commits before it, and none during a later partition. |
+| Five proved voters elect if four are confirmed, or if V's data drives agree | It is wrong in the fourth run B, with one restored machine. A silent voter may be destroyed, in which case V's rollback is beyond the bound, or only cut off, in which case it is not. |
+| V durably promises to join no quorum without one of the running four | It refuses the commit in the fourth run B. But up to that commit, B is the loss of a site and a drive just as another site and drive return, and reads stop there instead. |
+
+One rule would be within the bound: five proved voters could elect if the other four run and have new or rolled-back stores. It was not added, because it does nothing while a site is dark,
+and gives up the tolerance of one wrong proof when there is most reason to expect one.
+
+The search for restores within the bound found one that the evidence does distinguish, [a site and one more voter](bug-restored-site-and-voter-proved-each-other.md). It is fixed.
+
 ## Limits
 
-- Copies of whole machines that were taken within about 2 s before their witnesses failed, and simultaneous copies of most
-  running voters in two sites, look like a power loss. They are found only when an intact replica returns.
+- A witness that was already down, or failed within about 2 s, agrees with a copy unless the copy has recorded it as absent. Such a restore, and simultaneous copies of most
+  running voters beyond a site and a drive, look like a power loss. They are found only when an intact replica returns.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
 - The evidence protocol is tested, not model-checked.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -24,6 +25,9 @@ func (h *Host) isStoreAbandoned() bool {
 // incarnation, also if they were contradicted or rolled back.
 func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 	_, err := callOnLoop(h, func() (struct{}, error) {
+		if err := h.recordAbandonment(); err != nil {
+			return struct{}{}, err
+		}
 		var remaining []*replica
 		for _, r := range h.replicaTable.ordered {
 			switch {
@@ -43,6 +47,18 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 		return struct{}{}, nil
 	})
 	return err
+}
+
+// recordAbandonment separates the rollbacks that an operator has accepted from later ones. It precedes the marks of
+// the replicas, so that every copy with a mark has the record.
+func (h *Host) recordAbandonment() error {
+	e := &h.evidence
+	e.state.AbandonmentRunId = h.identity.RunId
+	e.state.IsRolledBackAfterAbandonment = false
+	e.needsSync = true // A queued write can hold the previous state.
+	batch := newBatch(h.store.database, nil)
+	(&evidenceWrite{state: e.state}).addRows(batch)
+	return h.store.commit(batch, pebble.Sync)
 }
 
 // ApplyAbandonedLog starts to apply the rest of an abandoned replica's log, as its election would have, and reports

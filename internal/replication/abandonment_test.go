@@ -2,6 +2,8 @@ package replication_test
 
 import (
 	"slices"
+	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/replication"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
@@ -32,4 +34,39 @@ func (c *testCluster) continueFrom(sourceID, builderID uint32, nodeIDs []uint32)
 		},
 		Finish: func(*replication.Batch) error { return nil },
 	}))
+}
+
+// The copy has lost the writes of the new incarnation, which no operator has accepted.
+func TestRestoredCopyOfAbandonedStoreIsRolledBack(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"same run": false, "later run": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				c.put("key", "abandoned")
+				c.requireConvergence(rootGroupID)
+				requireNoError(t, c.Host(5).AbandonReplicas(func(*replication.Descriptor) bool { return true }))
+				storeID, copies := c.Host(5).StoreID(), c.copyDisks(5)
+				if isRestarted {
+					c.Crash(5)
+					c.Start(5)
+				}
+				c.continueFrom(1, 1, c.ListNodeIDs())
+				c.put("key", "committed")
+				c.requireConvergence(rootGroupID)
+				time.Sleep(evidenceDelay)
+				c.crashAndRestore(copies)
+				for _, nodeIDs := range [][]uint32{{1, 2, 3, 4, 5}, {5}} {
+					c.Crash(c.ListNodeIDs()...)
+					c.Start(nodeIDs...)
+					time.Sleep(evidenceDelay)
+					if host := c.Host(5); host.StoreID() == storeID && host.Err() == nil {
+						_, err := host.AttestStore()
+						requireErrorIs(t, err, replication.ErrRolledBack)
+					}
+				}
+				c.Start(c.ListNodeIDs()...)
+				c.requireValue("key", "committed")
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
 }

@@ -37,6 +37,8 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 // adds to its durable record of absent peers and of a rollback, so a restart cannot prove it.
 type evidence struct {
 	runNumber uint64
+	// initialAbandonmentRunID is state.AbandonmentRunId at the start of this run.
+	initialAbandonmentRunID uint64
 	// syncCount is the last count of this run that is durable. Only the log writer changes it.
 	syncCount atomic.Uint64
 	isProved  atomic.Bool
@@ -89,6 +91,7 @@ func (h *Host) startRun() error {
 		return err
 	}
 	e.runNumber = uint64(len(e.earlierRuns)) + 1
+	e.initialAbandonmentRunID = e.state.AbandonmentRunId
 	e.hasCheckedDrives = h.config.DriveWitness == nil
 	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
@@ -112,6 +115,7 @@ func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) erro
 func (h *Host) makeSyncCounter() *pb.SyncCounter {
 	return &pb.SyncCounter{
 		StoreId: h.store.id, RunNumber: h.evidence.runNumber, RunId: h.identity.RunId, SyncCount: h.evidence.syncCount.Load(),
+		AbandonmentRunId: h.evidence.initialAbandonmentRunID,
 	}
 }
 
@@ -140,6 +144,10 @@ func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) cou
 	}
 	if !slices.Contains(e.lostRunIDs, witnessed.RunId) {
 		e.lostRunIDs = append(e.lostRunIDs, witnessed.RunId)
+	}
+	if runID := e.state.AbandonmentRunId; runID != 0 && (witnessed.RunId == runID || witnessed.AbandonmentRunId == runID) {
+		e.state.IsRolledBackAfterAbandonment = true
+		e.needsSync = true
 	}
 	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
 	// This run, at the latest, started from the restored copy.
@@ -176,8 +184,8 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 func (h *Host) evaluateEvidence() {
 	e := &h.evidence
 	switch {
-	case e.state.IsRolledBack && h.isStoreAbandoned(): // A late witness has reported the accepted rollback again.
-		e.forgetRollback()
+	case e.state.IsRolledBack && !e.state.IsRolledBackAfterAbandonment && h.isStoreAbandoned():
+		e.forgetRollback() // A late witness has reported the accepted rollback again.
 	case e.pendingFailure != nil:
 		h.recordConfirmations()
 		if e.state.LastServingRunNumber == e.runNumber {
@@ -195,6 +203,7 @@ func (h *Host) evaluateEvidence() {
 //
 // Stores that were restored together agree with each other, so one that agrees must be independent of
 // this store: in another site, or intact, which means that it is current and has no recorded rollback.
+// Without an intact one, the restore or loss of a site and a drive must not explain all the answers.
 // In addition, one of these must hold:
 //
 //   - A majority agrees.
@@ -206,6 +215,8 @@ func (r *replica) isProvedByVoters() bool {
 	ownSite := r.descriptor.FindReplica(r.id).GetSite()
 	var voterCount, presentCount, agreeingCount, replacedCount int
 	var hasRemoteWitness, hasIntactWitness bool
+	// answerCounts holds, by site, the voters that agree or were replaced.
+	answerCounts, largestSiteCount := map[uint32]int{}, 0
 	for _, member := range r.descriptor.Replicas {
 		if !election.IsIncomingVoter(member) {
 			continue
@@ -224,14 +235,19 @@ func (r *replica) isProvedByVoters() bool {
 			hasIntactWitness = hasIntactWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact)
 		case liveStoreID != 0 && liveStoreID != member.StoreId:
 			replacedCount++
+		default:
+			continue
 		}
+		answerCounts[member.Site]++
+		largestSiteCount = max(largestSiteCount, answerCounts[member.Site])
 	}
+	hasIndependentWitness := hasIntactWitness || (hasRemoteWitness && agreeingCount+replacedCount > largestSiteCount+1)
 	quorumSize := voterCount/2 + 1
 	presentCount = max(presentCount, quorumSize)
 	hasEnoughWitnesses := agreeingCount > presentCount/2 ||
 		(hasIntactWitness && agreeingCount > quorumSize/2) ||
 		agreeingCount+replacedCount == presentCount
-	return agreeingCount == voterCount || (hasEnoughWitnesses && (hasRemoteWitness || hasIntactWitness))
+	return agreeingCount == voterCount || (hasEnoughWitnesses && hasIndependentWitness)
 }
 
 // isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are

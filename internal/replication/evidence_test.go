@@ -79,10 +79,11 @@ func TestRolledBackStoreIsMovedAsideAfterRunningAlone(t *testing.T) {
 // The voters that missed the write agree with the copies, and so do the restored ones with each other.
 func TestRestoredVotersWaitForIntactOnes(t *testing.T) {
 	for name, test := range map[string]struct{ absent, restored []uint32 }{
-		"site":                {listSiteNodes(2), listSiteNodes(0)},
-		"site of five voters": {[]uint32{3, 6, 8, 9}, listSiteNodes(0)},
-		"two of five voters":  {[]uint32{6, 7, 8, 9}, []uint32{1, 2}},
-		"three of six voters": {listSiteNodes(2), []uint32{1, 2, 4}},
+		"site":                 {listSiteNodes(2), listSiteNodes(0)},
+		"site of five voters":  {[]uint32{3, 6, 8, 9}, listSiteNodes(0)},
+		"two of five voters":   {[]uint32{6, 7, 8, 9}, []uint32{1, 2}},
+		"three of six voters":  {listSiteNodes(2), []uint32{1, 2, 4}},
+		"three of five voters": {[]uint32{3, 6, 8, 9}, []uint32{1, 4, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
@@ -103,6 +104,29 @@ func TestRestoredVotersWaitForIntactOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The four copies agree with each other, and were most of the running voters.
+func TestRestoredSiteAndVoterDoNotProveEachOther(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		restored := append(listSiteNodes(0), 2)
+		c.Crash(listSiteNodes(2)...)
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(restored...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.crashAndRestore(copies)
+		c.Start(slices.Concat(restored, listSiteNodes(2))...)
+		c.requireNoLeader()
+		c.Start(5, 8)
+		time.Sleep(evidenceDelay)
+		for _, nodeID := range append(listSiteNodes(2), 5, 8) {
+			_, err := c.Host(nodeID).AttestStore()
+			requireNoError(t, err)
+		}
+		c.requireValue("key", "committed")
+		c.requireConvergence(rootGroupID)
+	})
 }
 
 func TestPeerThatCannotHearStoreIsNoWitness(t *testing.T) {
@@ -363,5 +387,59 @@ func TestRefilledStoreDoesNotProveStoresRestoredWithIt(t *testing.T) {
 		c.Start(4, 7)
 		time.Sleep(evidenceDelay)
 		requireEqual(t, "a restored store is proved", c.Host(4).IsStoreProved() || c.Host(7).IsStoreProved(), false)
+	})
+}
+
+// The running voters cannot distinguish this from TestSurvivorRestartsWhileASiteAndAVoterAreDown.
+func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		survivors, absent := []uint32{1, 2, 7, 8}, append(listSiteNodes(2), 4)
+		c.put("committed", "old")
+		c.requireConvergence(rootGroupID)
+		c.Network.Partition(absent, append(survivors, 5))
+		time.Sleep(evidenceDelay)
+		c.requireValue("committed", "old")
+		disk := c.CopyDisk(5)
+		c.Network.Heal()
+		c.Network.Partition(survivors, append(absent, 5))
+		c.put("committed", "new")
+		c.Crash(absent...)
+		c.ReplaceDisk(5, disk)
+		for _, nodeID := range survivors {
+			c.Network.ResetConnections(nodeID) // Discards the delayed counters.
+		}
+		c.Network.Heal()
+		c.Start(5)
+		c.requireNoLeader()
+		requireEqual(t, "the restored store is proved", c.Host(5).IsStoreProved(), true)
+	})
+}
+
+// The running voters cannot distinguish this from TestTwoIntactSitesServeAfterStaggeredCrashes.
+func TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("committed", "old")
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(0)...)
+		time.Sleep(2 * evidenceDelay)
+		c.Crash(listSiteNodes(1)...)
+		copies := c.copyDisks(listSiteNodes(1)...)
+		c.Start(listSiteNodes(0)...)
+		c.requireConvergence(rootGroupID)
+		c.Network.Partition(listSiteNodes(0), listNodesOfSites(1, 2))
+		c.Start(listSiteNodes(1)...)
+		c.put("committed", "new")
+		c.Crash(listSiteNodes(2)...)
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		for _, nodeID := range listSiteNodes(0) {
+			c.Network.ResetConnections(nodeID)
+		}
+		c.Network.Heal()
+		c.Start(listSiteNodes(1)...)
+		c.requireNoLeader()
+		_, err := c.Host(2).AttestStore() // It fails if any witness has noticed the restore.
+		requireNoError(t, err)
 	})
 }

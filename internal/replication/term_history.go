@@ -94,7 +94,7 @@ func (l *raftLog) compareTermHistory(positions []*pb.LogPosition, keptIndex uint
 		return fmt.Errorf("its term history begins at entry %d, so it cannot be compared with the local log up to entry %d", positions[0].Index, keptIndex)
 	}
 	for _, other := range positions {
-		if other.Index <= keptIndex && l.hasOtherHistory(other.Index, other.HistoryDigest) {
+		if other.Index <= keptIndex && l.hasOtherHistory(other.Index, other.HistoryDigest) && l.getHistoryDigest(other.Index) != 0 {
 			return fmt.Errorf("its entry %d of term %d has another history digest than the local one", other.Index, other.Term)
 		}
 	}

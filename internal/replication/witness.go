@@ -116,7 +116,9 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 // observeSyncCount follows the count that each envelope carries, within the run that the store remembers.
 func (h *Host) observeSyncCount(p *peer, syncCount uint64) {
 	if known := h.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
-		h.rememberCounter(&pb.SyncCounter{StoreId: p.storeID, RunNumber: known.GetRunNumber(), RunId: p.runID, SyncCount: syncCount})
+		counter := known.CloneVT()
+		counter.SyncCount = syncCount
+		h.rememberCounter(counter)
 	}
 }
 

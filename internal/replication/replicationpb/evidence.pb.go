@@ -29,9 +29,11 @@ type SyncCounter struct {
 	RunNumber uint64 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
 	RunId     uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The number of syncs in the run.
-	SyncCount     uint64 `protobuf:"varint,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncCount uint64 `protobuf:"varint,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	// EvidenceState.abandonment_run_id at the start of the run.
+	AbandonmentRunId uint64 `protobuf:"fixed64,5,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SyncCounter) Reset() {
@@ -92,6 +94,13 @@ func (x *SyncCounter) GetSyncCount() uint64 {
 	return 0
 }
 
+func (x *SyncCounter) GetAbandonmentRunId() uint64 {
+	if x != nil {
+		return x.AbandonmentRunId
+	}
+	return 0
+}
+
 // EvidenceState is what a store records about its own proof.
 type EvidenceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -105,8 +114,12 @@ type EvidenceState struct {
 	MaskedRollbackRunNumber uint64 `protobuf:"varint,4,opt,name=masked_rollback_run_number,json=maskedRollbackRunNumber,proto3" json:"masked_rollback_run_number,omitempty"`
 	// The runs whose lost syncs an operator has accepted, which needs cluster version 5.
 	AbandonedRunIds []uint64 `protobuf:"fixed64,50,rep,packed,name=abandoned_run_ids,json=abandonedRunIds,proto3" json:"abandoned_run_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last run in which an operator abandoned replicas, which needs cluster version 5.
+	AbandonmentRunId uint64 `protobuf:"fixed64,51,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
+	// The store lacks a counter of that run or a later one, so no operator has accepted its rollback.
+	IsRolledBackAfterAbandonment bool `protobuf:"varint,52,opt,name=is_rolled_back_after_abandonment,json=isRolledBackAfterAbandonment,proto3" json:"is_rolled_back_after_abandonment,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -172,6 +185,20 @@ func (x *EvidenceState) GetAbandonedRunIds() []uint64 {
 		return x.AbandonedRunIds
 	}
 	return nil
+}
+
+func (x *EvidenceState) GetAbandonmentRunId() uint64 {
+	if x != nil {
+		return x.AbandonmentRunId
+	}
+	return 0
+}
+
+func (x *EvidenceState) GetIsRolledBackAfterAbandonment() bool {
+	if x != nil {
+		return x.IsRolledBackAfterAbandonment
+	}
+	return false
 }
 
 // Evidence is the part of a liveness heartbeat by which stores prove that they are current.
@@ -278,20 +305,23 @@ var File_internal_replication_replicationpb_evidence_proto protoreflect.FileDesc
 
 const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\n" +
-	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"}\n" +
+	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"\xab\x01\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"run_number\x18\x02 \x01(\x04R\trunNumber\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\xfd\x01\n" +
+	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xf3\x02\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
 	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\x12;\n" +
 	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\x12*\n" +
-	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\"\xe3\x02\n" +
+	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\x12,\n" +
+	"\x12abandonment_run_id\x183 \x01(\x06R\x10abandonmentRunId\x12F\n" +
+	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\"\xe3\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +

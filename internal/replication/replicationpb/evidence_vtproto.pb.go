@@ -29,6 +29,7 @@ func (m *SyncCounter) CloneVT() *SyncCounter {
 	r.RunNumber = m.RunNumber
 	r.RunId = m.RunId
 	r.SyncCount = m.SyncCount
+	r.AbandonmentRunId = m.AbandonmentRunId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,6 +49,8 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r.IsRolledBack = m.IsRolledBack
 	r.LastServingRunNumber = m.LastServingRunNumber
 	r.MaskedRollbackRunNumber = m.MaskedRollbackRunNumber
+	r.AbandonmentRunId = m.AbandonmentRunId
+	r.IsRolledBackAfterAbandonment = m.IsRolledBackAfterAbandonment
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -110,6 +113,9 @@ func (this *SyncCounter) EqualVT(that *SyncCounter) bool {
 	if this.SyncCount != that.SyncCount {
 		return false
 	}
+	if this.AbandonmentRunId != that.AbandonmentRunId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -152,6 +158,12 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AbandonmentRunId != that.AbandonmentRunId {
+		return false
+	}
+	if this.IsRolledBackAfterAbandonment != that.IsRolledBackAfterAbandonment {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -230,6 +242,12 @@ func (m *SyncCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbandonmentRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonmentRunId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.SyncCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncCount))
 		i--
@@ -284,6 +302,26 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBackAfterAbandonment {
+		i--
+		if m.IsRolledBackAfterAbandonment {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.AbandonmentRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonmentRunId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
 	}
 	if len(m.AbandonedRunIds) > 0 {
 		for iNdEx := len(m.AbandonedRunIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -456,6 +494,9 @@ func (m *SyncCounter) SizeVT() (n int) {
 	if m.SyncCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncCount))
 	}
+	if m.AbandonmentRunId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -484,6 +525,12 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if len(m.AbandonedRunIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AbandonedRunIds)*8)) + len(m.AbandonedRunIds)*8
+	}
+	if m.AbandonmentRunId != 0 {
+		n += 10
+	}
+	if m.IsRolledBackAfterAbandonment {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -609,6 +656,16 @@ func (m *SyncCounter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentRunId", wireType)
+			}
+			m.AbandonmentRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonmentRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -846,6 +903,36 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedRunIds", wireType)
 			}
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentRunId", wireType)
+			}
+			m.AbandonmentRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonmentRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBackAfterAbandonment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBackAfterAbandonment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
