@@ -71,7 +71,8 @@ type driveState struct {
 type siteState struct {
 	eligibleDrives []*driveState
 	eligibleBytes  float64
-	machineCount   int // machines with an eligible drive
+	machineCount   int              // machines with an eligible drive
+	racks          []*failureDomain // those with an eligible drive
 }
 
 // Layout is a mutable model of the assignment of group slots to drives. Every choice updates the
@@ -111,6 +112,9 @@ func NewLayout(drives []Drive, groups []Group, random *rand.Rand) *Layout {
 		site, capacity := &layout.sites[drive.Site], float64(drive.CapacityBytes)
 		if state.machine.eligibleBytes == 0 {
 			site.machineCount++
+		}
+		if state.rack.eligibleBytes == 0 {
+			site.racks = append(site.racks, state.rack)
 		}
 		site.eligibleDrives = append(site.eligibleDrives, state)
 		site.eligibleBytes += capacity

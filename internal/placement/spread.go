@@ -8,19 +8,25 @@ type spreadPenalty int
 
 // computePenalty requires that markMembers has marked the group's other slots.
 func (s *siteState) computePenalty(drive *driveState, slotsPerSite int) spreadPenalty {
-	// rackShareTolerance keeps racks of nearly equal capacity at the same limit.
-	const rackShareTolerance = 0.1
 	penalty := 0
 	if drive.machine.slotCount > 0 {
-		machineLimit := (slotsPerSite + s.machineCount - 1) / s.machineCount
-		penalty += max(0, drive.machine.slotCount+1-machineLimit) * slotsPerSite
+		penalty += max(0, drive.machine.slotCount+1-s.computeMachineLimit(slotsPerSite)) * slotsPerSite
 	}
 	if drive.rack.slotCount > 0 {
-		// The limit follows capacity: an equal limit would overfill a small rack.
-		rackLimit := int(math.Ceil(float64(slotsPerSite)*drive.rack.eligibleBytes/s.eligibleBytes - rackShareTolerance))
-		penalty += max(0, drive.rack.slotCount+1-max(1, rackLimit))
+		penalty += max(0, drive.rack.slotCount+1-s.computeRackLimit(drive.rack, slotsPerSite))
 	}
 	return spreadPenalty(penalty)
+}
+
+func (s *siteState) computeMachineLimit(slotsPerSite int) int {
+	return (slotsPerSite + s.machineCount - 1) / s.machineCount
+}
+
+// computeRackLimit follows capacity: an equal limit would overfill a small rack.
+func (s *siteState) computeRackLimit(rack *failureDomain, slotsPerSite int) int {
+	// rackShareTolerance keeps racks of nearly equal capacity at the same limit.
+	const rackShareTolerance = 0.1
+	return max(1, int(math.Ceil(float64(slotsPerSite)*rack.eligibleBytes/s.eligibleBytes-rackShareTolerance)))
 }
 
 // markMembers marks the group's drives in the site of slot and counts all of them, except the one

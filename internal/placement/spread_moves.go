@@ -9,6 +9,9 @@ import (
 // maxFailedSpreadProbes bounds the drives that one plan examines for the slots of a site that have no better drive.
 const maxFailedSpreadProbes = 1 << 19
 
+// maxSpreadOverload is how far above the mean load a machine or a rack may be filled for the sake of the spread.
+const maxSpreadOverload = 0.1
+
 // excessSlot is a slot that exceeds the limit of its machine or its rack.
 type excessSlot struct {
 	group   *Group
@@ -28,13 +31,35 @@ func (b *siteBalancer) planSpreadMoves(siteIndex int) {
 			continue
 		}
 		destination, penalty := b.layout.chooseDrive(excess.group, excess.slot, b.hasSpaceForMove, b.computeDeviation)
-		// A machine that is too small for a slot of every group receives only its share of the load.
-		if penalty >= excess.penalty || b.computeDeviation(destination) > b.layout.moveTolerance {
+		if penalty >= excess.penalty || !b.acceptsSpreadMove(destination, excess.group) {
 			probeCount += len(b.drives)
 			continue
 		}
 		b.addMoves([]Move{{Group: excess.group.ID, Slot: excess.slot, Destination: destination.ID}})
 	}
+}
+
+// acceptsSpreadMove lets a drive exceed the tolerance by one slot, which later moves can pass on. They cannot
+// if its machine or its rack is too small for a complete spread, so the slot then counts.
+func (b *siteBalancer) acceptsSpreadMove(destination *driveState, group *Group) bool {
+	return b.computeDeviation(destination) <= b.layout.moveTolerance &&
+		(b.computeLoad(destination, group.computeWeight(b.reservedBytes)) <= (1+maxSpreadOverload)*b.meanLoad ||
+			!b.site.isDomainUndersized(destination, len(group.Drives)/SiteCount))
+}
+
+// isDomainUndersized reports whether the slots that the limits of the others leave to the machine or the rack of
+// drive exceed its share of the capacity by more than maxSpreadOverload.
+func (s *siteState) isDomainUndersized(drive *driveState, slotsPerSite int) bool {
+	isUndersized := func(domain *failureDomain, slotCount int) bool {
+		return float64(slotCount) > (1+maxSpreadOverload)*float64(slotsPerSite)*domain.eligibleBytes/s.eligibleBytes
+	}
+	rackSlotCount := slotsPerSite
+	for _, rack := range s.racks {
+		if rack != drive.rack {
+			rackSlotCount -= s.computeRackLimit(rack, slotsPerSite)
+		}
+	}
+	return isUndersized(drive.rack, rackSlotCount) || isUndersized(drive.machine, slotsPerSite-(s.machineCount-1)*s.computeMachineLimit(slotsPerSite))
 }
 
 // listExcessSlots returns the excess slots of a site by descending penalty, and otherwise in random order.

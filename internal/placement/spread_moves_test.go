@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // rebalanceGroups returns the model after all moves. The files of moved slots are deleted between two plans.
@@ -75,7 +73,6 @@ func TestAbsentMachineCausesNoSpreadMoves(t *testing.T) {
 }
 
 func TestMachineWithHalfSizeDrivesEndsNearMeanLoad(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `is \d+% above the mean load`})
 	drives := buildDrives(buildTopology(4, 4, 1), getEqualCapacity)
 	isAdded := func(drive Drive) bool { return drive.Machine == drives[0].Machine }
 	groups := exportGroups(createGroups(t, slices.DeleteFunc(slices.Clone(drives), isAdded), NarrowWidth), terabyte/64)
