@@ -3,7 +3,6 @@ package gc
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -75,8 +74,9 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.RecordEntry) error) (usage, error) {
 	measured := usage{startedMs: c.Clock.Now().UnixMilli()}
 	var batch []format.RecordEntry
+	snapshots := keySnapshots{}
 	measureBatch := func() error {
-		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
+		referenced, err := c.selectReferenced(ctx, batch, row.Epoch, snapshots)
 		if err != nil {
 			return err
 		}
@@ -105,39 +105,40 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 
 // selectReferenced returns those of one extent's entries, of which there is at least one, that are not
 // proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
-func (c *collector) selectReferenced(ctx context.Context, entries []format.RecordEntry, epoch uint64) ([]format.RecordEntry, error) {
+func (c *collector) selectReferenced(ctx context.Context, entries []format.RecordEntry, epoch uint64, snapshots keySnapshots) ([]format.RecordEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
+	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch, snapshots)
 	if err != nil || len(undecided) == 0 {
 		return referenced, err
 	}
 	keys, _ := collectKeys(undecided)
+	for _, key := range keys {
+		delete(snapshots, key)
+	}
 	if err := c.Index.RaiseEpochFloor(ctx, keys, epoch+1); err != nil {
 		return nil, fmt.Errorf("raise epoch floor to %d: %w", epoch+1, err)
 	}
 	c.config.Hook.Reach(PointAfterFloor)
-	committedLate, undecided, err := c.classifyEntries(ctx, undecided, epoch)
+	committedLate, undecided, err := c.classifyEntries(ctx, undecided, epoch, snapshots)
 	if err == nil && len(undecided) > 0 {
 		err = fmt.Errorf("key %q: epoch floor is not above %d after it was raised", undecided[0].Key, epoch)
 	}
 	return append(referenced, committedLate...), err
 }
 
-// classifyEntries reads the index once. An entry in neither result is proved unreferenced.
-func (c *collector) classifyEntries(ctx context.Context, entries []format.RecordEntry, epoch uint64) (referenced, undecided []format.RecordEntry, err error) {
+// classifyEntries uses one snapshot of each key. An entry in neither result is proved unreferenced.
+func (c *collector) classifyEntries(ctx context.Context, entries []format.RecordEntry, epoch uint64, snapshots keySnapshots) (referenced, undecided []format.RecordEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
-	// Without the filter, the parts of an upload can exceed a message.
-	references, err := c.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
+	current, err := snapshots.readKeys(ctx, c.Index, keys, entries[0].Locator.ExtentId)
 	if err != nil {
-		return nil, nil, fmt.Errorf("read references of %d keys: %w", len(keys), err)
+		return nil, nil, err
 	}
 	for i, entry := range entries {
-		current := references[keyIndexes[i]]
-		switch {
-		case slices.ContainsFunc(current.Locators, func(locator *clusterpb.Locator) bool { return isOverlapping(locator, entry.Locator) }):
+		switch snapshot := current[keyIndexes[i]]; {
+		case snapshot.overlaps(entry.Locator):
 			referenced = append(referenced, entry)
-		case current.EpochFloor <= epoch:
+		case snapshot.epochFloor <= epoch:
 			undecided = append(undecided, entry)
 		}
 	}
@@ -156,8 +157,4 @@ func collectKeys(entries []format.RecordEntry) (keys []index.Key, keyIndexes []i
 		keyIndexes = append(keyIndexes, known[key])
 	}
 	return keys, keyIndexes
-}
-
-func isOverlapping(a, b *clusterpb.Locator) bool {
-	return a.ExtentId == b.ExtentId && a.StripeBlock == b.StripeBlock && a.Offset < b.Offset+b.Length && b.Offset < a.Offset+a.Length
 }

@@ -145,7 +145,7 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 		if err != nil || readErr != nil && !errors.Is(readErr, format.ErrCorrupt) {
 			return 0, errors.Join(readErr, err)
 		}
-		if entries, err = c.selectReferenced(ctx, entries, row.Epoch); err != nil {
+		if entries, err = c.selectReferenced(ctx, entries, row.Epoch, keySnapshots{}); err != nil {
 			return 0, err
 		}
 	}
