@@ -1,4 +1,4 @@
-# The progress of a repair moves only when an extent completes
+# The progress of a repair moved only when an extent completed
 
 ## Found
 
@@ -6,20 +6,20 @@ By a model that tested the operator's tools.
 
 ## Symptom
 
-19 hours were predicted for a repair of 47 s. In the test, the completed bytes stand still for 33 s, and then rise by 8 MiB.
+19 hours were predicted for a repair of 47 s. In the test, the completed bytes stood still for 33 s, and then rose by 8 MiB.
 
 ## Cause
 
-The rate and the ETA count completed extents.
+The rate and the ETA counted completed extents.
 
 ## Fix
 
-Open. None was attempted.
+Each maintainer reports in its heartbeat how many blocks its running rebuilds and copies have completed. The rates, backlogs and totals include them.
 
 ## Test
 
-`TestRepairProgressAdvancesWithinAnExtent`, marked as expected to fail.
+`TestRepairProgressAdvancesWithinAnExtent`.
 
 ## Cost
 
-None.
+Two numbers per heartbeat, which 0.3.0 ignores. The totals fall when a task fails, and can count a finished extent twice until the next heartbeat.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
@@ -169,4 +170,21 @@ func VisitExtents(ctx context.Context, table ExtentTable, query ExtentQuery, vis
 		}
 		query.AfterID = rows[len(rows)-1].Id
 	}
+}
+
+// VisitExtentsWithTimeout is VisitExtents with pageTimeout for each call to table, so that a selection of any size completes.
+func VisitExtentsWithTimeout(ctx context.Context, table ExtentTable, query ExtentQuery, pageTimeout time.Duration, visit func(*clusterpb.Extent) error) error {
+	return VisitExtents(ctx, timedTable{table, pageTimeout}, query, visit)
+}
+
+// timedTable gives each call of ListExtents a timeout.
+type timedTable struct {
+	ExtentTable
+	timeout time.Duration
+}
+
+func (t timedTable) ListExtents(ctx context.Context, query ExtentQuery) ([]*clusterpb.Extent, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.timeout)
+	defer cancel()
+	return t.ExtentTable.ListExtents(ctx, query)
 }

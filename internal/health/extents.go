@@ -143,7 +143,7 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 		}
 		progress.CompletedBytes += s.summaries[group.Id].GetRepairedBlocks() * drive.BlockSize
 	}
-	return estimateCompletion(progress)
+	return estimateCompletion(progress, s.Status.GetPartialProgress().GetRepairedBlocks())
 }
 
 // describeMoves counts the moves in progress, and the slots of draining drives that await one.
@@ -169,10 +169,15 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 			}
 		}
 	}
-	return estimateCompletion(progress)
+	return estimateCompletion(progress, s.Status.GetPartialProgress().GetCopiedBlocks())
 }
 
-func estimateCompletion(progress adminapi.Progress) adminapi.Progress {
+// estimateCompletion counts the blocks of the running tasks as completed. A heartbeat can precede the end of its tasks.
+func estimateCompletion(progress adminapi.Progress, partialBlocks uint64) adminapi.Progress {
+	if partialBytes := partialBlocks * drive.BlockSize; partialBytes < progress.BacklogBytes {
+		progress.BacklogBytes -= partialBytes
+		progress.CompletedBytes += partialBytes
+	}
 	if progress.BytesPerSecond > 0 {
 		progress.ETASeconds = float64(progress.BacklogBytes) / progress.BytesPerSecond
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
@@ -37,6 +38,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/repair"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
@@ -80,6 +82,7 @@ type Node struct {
 	secretCipher   *backup.SecretCipher
 	adminService   *admin.Service
 	erasureReports maintenance.ErasureReports
+	repairService  *repair.Service
 	traceRecorder  trace.Recorder
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
@@ -243,6 +246,10 @@ func (n *Node) buildReport() controlclient.Report {
 		} else if stored := n.storedDrives.Load(); stored != nil && n.Control.Refusal() != nil {
 			report.Drives = *stored
 		}
+	}
+	if n.repairService != nil {
+		repaired, copied := n.repairService.CountPartialBlocks()
+		report.PartialProgress = &controlpb.PartialProgress{RepairedBlocks: repaired, CopiedBlocks: copied}
 	}
 	if n.writer != nil {
 		report.MinimumEpoch = n.writer.MinimumEpoch()

@@ -153,12 +153,13 @@ func (n *Node) startStorage() {
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(scrubber.Close)
-	n.addCloser(repair.Start(repair.Config{
+	n.repairService = repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
 		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
 		Pacer: &drive.LinkPacer{Site: dependencies.Site, IsEnabled: n.driveService.HasRecentClient},
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
-	}).Close)
+	})
+	n.addCloser(n.repairService.Close)
 }
 
 // newRepackClient returns the repacker's client of the drives. It has a pacer of its own, because an output would

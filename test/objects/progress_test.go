@@ -28,7 +28,6 @@ func TestCompletedErasureStaysCompleteAfterARestart(t *testing.T) {
 }
 
 func TestRepairProgressAdvancesWithinAnExtent(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the completed bytes of the repair stood still for`})
 	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
 		const objectBytes, minShardBytes, maxStallDuration = 48 << 20, 4 << 20, 15 * time.Second
 		f.putObject("key", generateBytes(1, objectBytes))

@@ -65,6 +65,7 @@ type Report struct {
 	IndexFailure, ControlFailure error
 	IndexSpace                   *controlpb.IndexSpace
 	Contradiction                controlpb.Contradiction
+	PartialProgress              *controlpb.PartialProgress
 	ErasureReports               []*clusterpb.ErasureReport
 }
 

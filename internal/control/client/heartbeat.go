@@ -110,6 +110,7 @@ func (c *Client) sendHeartbeat() error {
 		request.Drives = report.Drives
 		request.IndexSpace = report.IndexSpace
 		request.RecoveryLagMs = report.RecoveryLagMs
+		request.PartialProgress = report.PartialProgress
 		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)

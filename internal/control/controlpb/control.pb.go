@@ -980,9 +980,10 @@ type HeartbeatRequest struct {
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
-	WallClockStepNs int64       `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	Partitioned     bool        `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                // As in cluster.Node.
-	IndexSpace      *IndexSpace `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"` // Absent while no store is open, and before release 0.4.0.
+	WallClockStepNs int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	Partitioned     bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
+	PartialProgress *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // Of the groups that the node maintains.
+	IndexSpace      *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                // Absent while no store is open, and before release 0.4.0.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1148,6 +1149,13 @@ func (x *HeartbeatRequest) GetPartitioned() bool {
 		return x.Partitioned
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetPartialProgress() *PartialProgress {
+	if x != nil {
+		return x.PartialProgress
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetIndexSpace() *IndexSpace {
@@ -1484,12 +1492,13 @@ type Status struct {
 	Groups       []*clusterpb.GroupSummary `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Nodes        []*NodeStatus             `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Shard blocks per second over about the last minute of this leader's term.
-	RepairRate           float64 `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
-	CopyRate             float64 `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
-	ScrubRate            float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
-	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
-	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
-	ClusterTimeMs        int64   `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"` // Zero if unknown.
+	RepairRate           float64          `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	CopyRate             float64          `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	ScrubRate            float64          `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
+	OldestScrubMs        int64            `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
+	AbandonedExtentCount uint32           `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
+	ClusterTimeMs        int64            `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`    // Zero if unknown.
+	PartialProgress      *PartialProgress `protobuf:"bytes,30,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // The sum of the live nodes.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1601,6 +1610,66 @@ func (x *Status) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *Status) GetPartialProgress() *PartialProgress {
+	if x != nil {
+		return x.PartialProgress
+	}
+	return nil
+}
+
+// The shard blocks that running tasks have completed, which no group summary counts yet.
+type PartialProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RepairedBlocks uint64                 `protobuf:"varint,1,opt,name=repaired_blocks,json=repairedBlocks,proto3" json:"repaired_blocks,omitempty"`
+	CopiedBlocks   uint64                 `protobuf:"varint,2,opt,name=copied_blocks,json=copiedBlocks,proto3" json:"copied_blocks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PartialProgress) Reset() {
+	*x = PartialProgress{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialProgress) ProtoMessage() {}
+
+func (x *PartialProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
+func (*PartialProgress) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PartialProgress) GetRepairedBlocks() uint64 {
+	if x != nil {
+		return x.RepairedBlocks
+	}
+	return 0
+}
+
+func (x *PartialProgress) GetCopiedBlocks() uint64 {
+	if x != nil {
+		return x.CopiedBlocks
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1613,7 +1682,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1694,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1707,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1754,7 +1823,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\x82\a\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xd0\a\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1779,7 +1848,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
 	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12 \n" +
-	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12=\n" +
+	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
+	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpace\"N\n" +
 	"\n" +
@@ -1812,7 +1882,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xc4\x03\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x92\x04\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -1828,7 +1898,11 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\x124\n" +
 	"\x16abandoned_extent_count\x18\n" +
 	" \x01(\rR\x14abandonedExtentCount\x12&\n" +
-	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\"\xae\x01\n" +
+	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\x12L\n" +
+	"\x10partial_progress\x18\x1e \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\"_\n" +
+	"\x0fPartialProgress\x12'\n" +
+	"\x0frepaired_blocks\x18\x01 \x01(\x04R\x0erepairedBlocks\x12#\n" +
+	"\rcopied_blocks\x18\x02 \x01(\x04R\fcopiedBlocks\"\xae\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
@@ -1854,7 +1928,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
@@ -1875,42 +1949,45 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*ExtentsResponse)(nil),         // 16: tristore.control.ExtentsResponse
 	(*StatusRequest)(nil),           // 17: tristore.control.StatusRequest
 	(*Status)(nil),                  // 18: tristore.control.Status
-	(*NodeStatus)(nil),              // 19: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 20: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 21: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 22: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 23: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 24: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 25: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 26: tristore.cluster.GroupSummary
+	(*PartialProgress)(nil),         // 19: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 20: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 21: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 22: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 23: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 24: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 25: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 26: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 27: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	20, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	21, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	21, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	21, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	22, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	22, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	5,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	4,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	22, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	23, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	6,  // 7: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 8: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	21, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	22, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	9,  // 10: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	23, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	24, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	24, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	25, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	25, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	11, // 15: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	9,  // 16: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	21, // 17: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	26, // 18: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	19, // 19: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	12, // 20: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	19, // 15: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	11, // 16: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
+	9,  // 17: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	22, // 18: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	27, // 19: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	20, // 20: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	19, // 21: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	12, // 22: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -1933,7 +2010,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

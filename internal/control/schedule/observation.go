@@ -62,6 +62,17 @@ func (o *Observation) getCurrentHeartbeat(nodeID uint32) *controlpb.HeartbeatReq
 	return node.Heartbeat
 }
 
+// SumPartialProgress adds up the current heartbeats.
+func (o *Observation) SumPartialProgress() *controlpb.PartialProgress {
+	total := &controlpb.PartialProgress{}
+	for nodeID := range o.Nodes {
+		progress := o.getCurrentHeartbeat(nodeID).GetPartialProgress()
+		total.RepairedBlocks += progress.GetRepairedBlocks()
+		total.CopiedBlocks += progress.GetCopiedBlocks()
+	}
+	return total
+}
+
 // listByID returns the values of entities in ascending order of their keys.
 func listByID[Key cmp.Ordered, Entity any](entities map[Key]Entity) []Entity {
 	list := make([]Entity, 0, len(entities))

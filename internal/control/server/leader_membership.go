@@ -54,7 +54,7 @@ func (l *leader) runMembership(ctx context.Context) {
 				timing.Notify(l.growthWake)
 			}
 		}
-		l.progress.addSample(observation.Summaries)
+		l.progress.addSample(observation)
 		timing.WaitForWakeup(ctx, membershipInterval, l.membershipWake)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
 )
 
@@ -23,20 +24,21 @@ type progressSample struct {
 	repaired, copied, scrubbed uint64
 }
 
-// progressWindow derives rates from the cumulative block counts of the group summaries.
+// progressWindow derives rates from the cumulative block counts of the group summaries and of the running tasks.
 type progressWindow struct {
 	mutex   sync.Mutex
 	samples []progressSample
 }
 
-func (w *progressWindow) addSample(summaries map[uint32]*clusterpb.GroupSummary) {
+func (w *progressWindow) addSample(observation *schedule.Observation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.samples) > 0 && time.Since(w.samples[len(w.samples)-1].takenAt) < progressSampleInterval {
 		return
 	}
-	sample := progressSample{takenAt: time.Now()}
-	for _, summary := range summaries {
+	partial := observation.SumPartialProgress()
+	sample := progressSample{takenAt: time.Now(), repaired: partial.RepairedBlocks, copied: partial.CopiedBlocks}
+	for _, summary := range observation.Summaries {
 		sample.repaired += summary.RepairedBlocks
 		sample.copied += summary.CopiedBlocks
 		sample.scrubbed += summary.ScrubbedBlocks
@@ -57,7 +59,8 @@ func (w *progressWindow) computeRates() (repair, copy, scrub float64) {
 			return 0
 		}
 		first, last := w.samples[firstChange-1], w.samples[len(w.samples)-1]
-		return float64(getCount(last)-getCount(first)) / last.takenAt.Sub(first.takenAt).Seconds()
+		// A count falls when a running task fails.
+		return max(0, float64(getCount(last))-float64(getCount(first))) / last.takenAt.Sub(first.takenAt).Seconds()
 	}
 	return computeRate(func(sample progressSample) uint64 { return sample.repaired }),
 		computeRate(func(sample progressSample) uint64 { return sample.copied }),
@@ -78,6 +81,7 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	observation := l.buildObservation()
 	status.MapVersion = observation.Map.Version
 	status.Groups = slices.Collect(maps.Values(observation.Summaries))
+	status.PartialProgress = observation.SumPartialProgress()
 	status.RepairRate, status.CopyRate, status.ScrubRate = l.progress.computeRates()
 	for nodeID, node := range observation.Nodes {
 		status.Nodes = append(status.Nodes, &controlpb.NodeStatus{

@@ -41,7 +41,7 @@ func (r *repacker) repackDueExtents(ctx context.Context) error {
 	if !r.Source.Map().Supports(release.Repacking) {
 		return nil
 	}
-	rows, err := maintenance.CallWithTimeout(ctx, r.listCandidates)
+	rows, err := r.listCandidates(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (r *repacker) repackDueExtents(ctx context.Context) error {
 func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, error) {
 	clusterMap := r.Source.Map()
 	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListMaintainedGroups(r.NodeID), Filter: cluster.RepackableExtents, Limit: maxRepackCandidates}
-	rows, err := r.Table.ListExtents(ctx, query)
+	rows, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]*clusterpb.Extent, error) { return r.Table.ListExtents(ctx, query) })
 	if err != nil || len(rows) < query.Limit {
 		return rows, err
 	}
@@ -79,7 +79,7 @@ func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, err
 	}
 	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return cluster.IsUrgent(row.RepackReason) })
 	rowCounts := map[clusterpb.RepackReason]int{}
-	err = cluster.VisitExtents(ctx, r.Table, query, func(row *clusterpb.Extent) error {
+	err = cluster.VisitExtentsWithTimeout(ctx, r.Table, query, maintenance.CallTimeout, func(row *clusterpb.Extent) error {
 		if rowCounts[row.RepackReason]++; cluster.IsUrgent(row.RepackReason) && rowCounts[row.RepackReason] <= maxRepackCandidates {
 			rows = append(rows, row)
 		}

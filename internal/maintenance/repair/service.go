@@ -93,6 +93,8 @@ type Service struct {
 	workers                       *worker.Group
 	latencies                     sourceLatencies
 	maintained                    atomic.Pointer[maintainedGroups]
+	// The blocks that the running tasks of this maintainer have completed.
+	repairedBlocks, copiedBlocks atomic.Int64
 }
 
 // maintainedGroups caches a scan of all groups of a map.
@@ -123,6 +125,11 @@ func (s *Service) Close() {
 	s.workers.Close()
 }
 
+// CountPartialBlocks returns the shard blocks that the running rebuilds and copies of the node's groups have completed.
+func (s *Service) CountPartialBlocks() (repaired, copied uint64) {
+	return uint64(s.repairedBlocks.Load()), uint64(s.copiedBlocks.Load())
+}
+
 // listGroupsToPoll returns the groups that the node maintains, unless none can have work.
 func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
 	maintained := s.maintained.Load()
@@ -140,9 +147,7 @@ func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter clu
 	if len(groupIDs) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	err = cluster.VisitExtents(ctx, s.config.Table, cluster.ExtentQuery{GroupIDs: groupIDs, Filter: filter}, func(row *clusterpb.Extent) error {
+	err = cluster.VisitExtentsWithTimeout(ctx, s.config.Table, cluster.ExtentQuery{GroupIDs: groupIDs, Filter: filter}, callTimeout, func(row *clusterpb.Extent) error {
 		rows = append(rows, row)
 		return nil
 	})

@@ -122,7 +122,16 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 		return total, nil
 	}
 	total.SetSecondarySlots(t.secondarySlots)
+	counter := &s.repairedBlocks
+	if t.isCopy {
+		counter = &s.copiedBlocks
+	}
+	var countedBlocks int64
+	defer func() { counter.Add(-countedBlocks) }()
 	for total.NextBlock < t.row.BlockCount {
+		completedBlocks := int64(total.NextBlock) * int64(1+total.SecondarySlots().Count())
+		counter.Add(completedBlocks - countedBlocks)
+		countedBlocks = completedBlocks
 		response, err := rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map(), total))
 		if err != nil {
 			return nil, err

@@ -95,9 +95,7 @@ func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool
 // its whole file since before the row was read.
 func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory *groupInventory) error {
 	var rows []*clusterpb.Extent
-	listContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	err := cluster.VisitExtents(listContext, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
+	err := cluster.VisitExtentsWithTimeout(ctx, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, callTimeout, func(row *clusterpb.Extent) error {
 		if cluster.IsCopiedByMoves(row) {
 			rows = append(rows, row)
 		}
