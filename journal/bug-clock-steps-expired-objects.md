@@ -23,12 +23,11 @@ the clocks vote without their steps. The exception is a correction: all three si
 | The monotonic clock as the reference | It stops while a machine is suspended, so a development cluster on a laptop would keep an old time. |
 | A stored limit for deletions alone | Clocks that are behind would still write times that look old after their correction. |
 
-**Still open:** a node that starts with a wrong clock sees no step. If most nodes of two sites do, or those of one site while all clocks are wrong,
-the cluster time follows them. A stored limit for deletions could cover clocks that are ahead, but would delay deletions after each real outage by its length.
+A node that starts with a wrong clock sees no step. That needed [another fix](bug-start-with-wrong-clocks-expired-objects.md).
 
 ## Test
 
-`TestLargeStepsOfWallClocksDoNotMoveClusterTime`, `TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks`. `TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime` is expected to fail.
+`TestLargeStepsOfWallClocksDoNotMoveClusterTime`, `TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks`.
 The tests that move all clocks to simulate elapsed time now move the boot clocks too, so the leader gets the same votes as before.
 
 ## Cost

@@ -16,13 +16,13 @@ A mount point was a directory on another device than its parent. In a container,
 ## Fix
 
 The node also reads `/proc/self/mountinfo`. A subdirectory of a filesystem whose root is not mounted in the node's namespace is no
-mount point. Formatted directories open as before, and correct the map.
+mount point. Formatted directories open as before, and correct the map. The first version missed paths with spaces, which that file has in octal.
 
 A container without `/proc`, or one that also mounts the root of the host's system disk, still takes the bare directory for a mount point.
 
 ## Test
 
-`TestContainerVolumeOfPlainDirectoryIsNoMountPoint`.
+`TestContainerVolumeOfPlainDirectoryIsNoMountPoint`, `TestContainerVolumeWithSpaceInItsPathIsNoMountPoint`.
 
 ## Cost
 

@@ -15,17 +15,15 @@ Until two sites agree on the time, the gateway checked expiries against its own 
 
 ## Fix
 
-Presigned URLs and forms get 503 until the cluster time is known. Requests with a signed header still use the local
-clock, so that some reads continue. A captured one can therefore be replayed to a gateway whose clock is behind.
+Forms get 503 until the cluster time is known. At first presigned URLs did too, and the gateways of both sites stayed unready, so load balancers
+stopped all reads. The leader now reports the clocks of sites that disagree. With those a gateway is ready, checks a URL against the latest, and a signed header against each.
 
-The gateways of both sites also stay unready, because neither can tell which clock is right. Checking each expiry
-against the later of the two would let reads continue; that needs both times in the heartbeat, and was not built.
+Taking the later clock as the cluster time was rejected on paper: if it is the wrong one, every signature fails.
 
 ## Test
 
-`TestExpiredURLIsRefusedWithoutClusterTime` fails without the fix.
-`TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks` is expected to fail.
+`TestExpiredURLIsRefusedWithoutClusterTime`, `TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks`.
 
 ## Cost
 
-Valid presigned reads are refused too, on gateways that are already unready.
+Valid URLs get 503 if they have expired for a site that is ahead. A captured signed header can be replayed while it is recent for a site that is behind.

@@ -27,4 +27,3 @@ These were seen once or only read, and have no test.
 - After an accepted loss from copies that predate a drain, 18 of 24 objects were unreadable for a while, and then healed for an unknown reason.
 - With a hung drive, `recover` restored reads but had not returned after 130 s.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.
-- In a container, a mount path with spaces may escape the check for unmounted drives.

@@ -37,6 +37,9 @@ Copy to each node: the cluster file, ca.crt, NAME.crt and NAME.key; to nodes wit
 root-key.json too. Keep ca.key and admin.key private. Then run on each node:
 
   tristore server --config %[1]s --node NAME
+
+A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log
+for a file that permits the creation.
 `, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath())
 			return nil
 		},

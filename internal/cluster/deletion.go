@@ -24,11 +24,13 @@ type DeletionState struct {
 	// Extents holds, by ID, those of the requested extents that exist.
 	Extents          map[uint64]*clusterpb.Extent
 	QuarantinePeriod time.Duration
+	// ClockHistory has every step that preceded a time in Extents.
+	ClockHistory *clusterpb.ClockHistory
 }
 
 // NewDeletionState indexes rows by ID.
-func NewDeletionState(group *clusterpb.Group, rows []*clusterpb.Extent, quarantinePeriodMs int64) DeletionState {
-	state := DeletionState{Group: group, Extents: map[uint64]*clusterpb.Extent{}, QuarantinePeriod: Duration(quarantinePeriodMs)}
+func NewDeletionState(group *clusterpb.Group, rows []*clusterpb.Extent, quarantinePeriodMs int64, history *clusterpb.ClockHistory) DeletionState {
+	state := DeletionState{Group: group, Extents: map[uint64]*clusterpb.Extent{}, QuarantinePeriod: Duration(quarantinePeriodMs), ClockHistory: history}
 	for _, row := range rows {
 		state.Extents[row.Id] = row
 	}

@@ -215,6 +215,21 @@ func TestInitializeSecurityOnlyAddsWhatIsMissing(t *testing.T) {
 	}
 }
 
+func TestCreationPermitIsIssuedOnce(t *testing.T) {
+	cluster := &Cluster{SecurityDirectory: t.TempDir()}
+	for _, expected := range []bool{true, false} {
+		if _, err := cluster.InitializeSecurity(); err != nil {
+			t.Fatal(err)
+		}
+		if actual := cluster.GetCreationPermit().IsValid(); actual != expected {
+			t.Errorf("IsValid is %t, expected %t", actual, expected)
+		}
+		if err := cluster.GetCreationPermit().Consume(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestInitializeSecurityRefusesAnIncompleteDirectory(t *testing.T) {
 	for _, removedNames := range [][]string{{"ca.crt"}, {"ca.crt", "admin.crt"}, {"ca.crt", "ca.key"}, {"root-key.json"}} {
 		parsed := mustParse(t, buildValidFile(), t.TempDir())

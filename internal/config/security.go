@@ -54,7 +54,7 @@ func (c *Cluster) LoadRootKey() (RootKey, error) {
 }
 
 // InitializeSecurity creates whatever the security directory lacks: the certificate authority, the
-// root key, and the certificates of the nodes and of the command-line tools. It replaces nothing,
+// root key with a CreationPermit, and the certificates of the nodes and of the command-line tools. It replaces nothing,
 // and returns the names of the identities that received a certificate.
 func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	authority, err := pki.OpenAuthority(c.SecurityDirectory)
@@ -64,6 +64,9 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
 		if pki.HasCertificate(c.SecurityDirectory, pki.AdminName) { // It is issued after the root key.
 			return nil, fmt.Errorf("%s is missing: copy it from a node with the control role", c.RootKeyPath())
+		}
+		if err := os.WriteFile(string(c.GetCreationPermit()), nil, 0o600); err != nil {
+			return nil, err
 		}
 		var encoded []byte
 		if encoded, err = json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()}); err == nil {

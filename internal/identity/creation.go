@@ -61,6 +61,9 @@ func (r *Resolver) prepareCreation(ctx context.Context) error {
 	if err := r.checkCreation(responses); err != nil {
 		return err
 	}
+	if err := r.checkCreationPermit(responses); err != nil {
+		return err
+	}
 	var clusterID uint64
 	for _, voterID := range r.config.InitialVoterIDs {
 		clusterID = cmp.Or(clusterID, responses[voterID].ClusterId)
@@ -77,7 +80,10 @@ func (r *Resolver) prepareCreation(ctx context.Context) error {
 			return nil
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil || r.config.CreationPermit == nil {
+		return err
+	}
+	return r.config.CreationPermit.Consume()
 }
 
 // checkCreation returns why no cluster may be created. Besides the voters, it waits for more than half of

@@ -23,10 +23,13 @@ type driveProbe struct {
 	reads      singleflight.Group
 	// origin is the result of the last read, or nil.
 	origin atomic.Pointer[drive.Origin]
+	// isMountPoint is as of before that read.
+	isMountPoint atomic.Bool
 }
 
 func (p *driveProbe) startRead() <-chan singleflight.Result {
 	return p.reads.DoChan("", func() (any, error) {
+		p.isMountPoint.Store(p.filesystem.IsMountPoint())
 		origin := drive.ReadOrigin(p.filesystem)
 		p.origin.Store(&origin)
 		return origin.ClusterID, nil

@@ -6,6 +6,7 @@
 //  3. An unlabeled index directory is written only for a cluster that is being created, or once the
 //     map shows that it is not the bare mount point of an unmounted drive.
 //  4. No cluster is created while a reachable node, or one of its directories, has been part of one.
+//  5. No cluster is created on directories that may be bare mount points, except once with a permit.
 package identity
 
 import (
@@ -46,7 +47,11 @@ type Config struct {
 	// IsMountPoint reports whether a filesystem is mounted at a path of FS. It is nil if none can be.
 	IsMountPoint func(path string) bool
 	Drives       []drivefs.FS
-	Logger       *slog.Logger
+	// Unless the data drives are mount points, a new cluster needs a valid CreationPermit, or the file CreationPermitName
+	// in the first voter's Directory. With a nil CreationPermit, it needs neither.
+	CreationPermit     CreationPermit
+	CreationPermitName string
+	Logger             *slog.Logger
 }
 
 // state is an immutable snapshot of what the node knows.
@@ -130,6 +135,7 @@ func (r *Resolver) Start(transport *rpc.Transport) {
 	r.goroutines.Go(func() { r.resolveConflict(ctx) })
 	r.goroutines.Go(func() { r.coordinateCreation(ctx) })
 	r.goroutines.Go(func() { r.surveyRegistration(ctx) })
+	r.goroutines.Go(func() { r.consumeCreationPermit(ctx) })
 	r.goroutines.Go(func() { r.saveWithdrawals(ctx) })
 }
 

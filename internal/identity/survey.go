@@ -66,6 +66,7 @@ func (r *Resolver) handleSurvey(ctx context.Context, _ *rpc.Empty) (*identitypb.
 	clusterIDs, driveErr := r.readDrives()
 	found, labelErr := r.readLabel()
 	response.HasJoined = len(clusterIDs) > 0 || labelErr == nil && found.stage != stageProposed
+	response.AreDrivesMounted = !slices.ContainsFunc(r.drives, func(probe *driveProbe) bool { return !probe.isMountPoint.Load() })
 	if driveErr != nil {
 		response.Failure = driveErr.Error()
 	} else if errors.Is(labelErr, errLabelTimeout) {

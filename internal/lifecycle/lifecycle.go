@@ -82,25 +82,40 @@ func (r Rules) findRule(subject Subject, isDue func(*clusterpb.LifecycleRule) bo
 	return nil
 }
 
-// computeAgeCutoff returns the time before which everything is dayCount days old at now, or nil if dayCount is unset.
-func computeAgeCutoff(dayCount uint32, now time.Time) *int64 {
+// computeAgeCutoff returns the time before which everything is dayCount days old, or nil if dayCount is unset.
+func (e *Evaluator) computeAgeCutoff(dayCount uint32) *int64 {
 	if dayCount == 0 {
 		return nil
 	}
+	// The limit avoids an overflow. It exceeds the length of any history.
+	now := e.ClockHistory.DiscountSteps(e.Now, time.Duration(min(dayCount, maxHistoryDays))*Day)
 	return new(now.Truncate(Day).UnixMilli() - int64(dayCount)*Day.Milliseconds())
 }
 
-// hasElapsed reports whether dayCount is set, and has passed between startMs and now.
-func hasElapsed(dayCount uint32, startMs int64, now time.Time) bool {
-	cutoffMs := computeAgeCutoff(dayCount, now)
+// hasElapsed reports whether dayCount is set, and has passed since startMs.
+func (e *Evaluator) hasElapsed(dayCount uint32, startMs int64) bool {
+	cutoffMs := e.computeAgeCutoff(dayCount)
 	return cutoffMs != nil && startMs < *cutoffMs
 }
+
+// hasReachedDate reports whether dateMs is set, and has passed.
+func (e *Evaluator) hasReachedDate(dateMs *int64) bool {
+	return dateMs != nil && e.ClockHistory.DiscountSteps(e.Now, dateConfirmationPeriod).UnixMilli() >= *dateMs
+}
+
+const (
+	// dateConfirmationPeriod is how long a step of the cluster time must last before a rule with a date follows it.
+	dateConfirmationPeriod = 30 * Day
+	maxHistoryDays         = 36_500
+)
 
 // Evaluator applies Rules at the time Now. Each expiry that it returns has the conditions under which its rule is due,
 // which the range checks again. The caller adds the configuration.
 type Evaluator struct {
 	Rules Rules
 	Now   time.Time
+	// ClockHistory has the steps of the cluster time, which count toward no rule.
+	ClockHistory *clusterpb.ClockHistory
 
 	// noncurrentNumbers has the version numbers of the key's newest noncurrent objects, without delete markers.
 	noncurrentNumbers []uint64
@@ -109,12 +124,12 @@ type Evaluator struct {
 // EvaluateUpload returns a rule that has expired upload, or nil.
 func (e *Evaluator) EvaluateUpload(upload *indexpb.ListedUpload) (*clusterpb.LifecycleRule, *indexpb.Expiry) {
 	rule := e.Rules.findRule(Subject{Key: upload.Key}, func(rule *clusterpb.LifecycleRule) bool {
-		return hasElapsed(rule.UploadDays, upload.Upload.InitiatedMs, e.Now)
+		return e.hasElapsed(rule.UploadDays, upload.Upload.InitiatedMs)
 	})
 	if rule == nil {
 		return nil, nil
 	}
-	return rule, &indexpb.Expiry{Action: indexpb.Expiry_UPLOAD, AgeCutoffMs: computeAgeCutoff(rule.UploadDays, e.Now)}
+	return rule, &indexpb.Expiry{Action: indexpb.Expiry_UPLOAD, AgeCutoffMs: e.computeAgeCutoff(rule.UploadDays)}
 }
 
 // EvaluateNext returns a rule that has expired the next version of a listing that starts at a current one, or nil.
@@ -131,20 +146,22 @@ func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.Life
 	if version.IsDeleteMarker {
 		action = indexpb.Expiry_DELETE_MARKER
 		rule = e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-			return rule.GetExpiresDeleteMarkers() || hasElapsed(rule.ExpirationDays, version.ModifiedMs, e.Now)
+			return rule.GetExpiresDeleteMarkers() || e.hasElapsed(rule.ExpirationDays, version.ModifiedMs)
 		})
-	} else if first, expiryTime := e.Rules.FindExpiration(subject, time.UnixMilli(version.ModifiedMs)); !e.Now.Before(expiryTime) {
-		rule = first
+	} else {
+		rule = e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
+			return e.hasElapsed(rule.ExpirationDays, version.ModifiedMs) || e.hasReachedDate(rule.ExpirationDateMs)
+		})
 	}
 	if rule == nil {
 		return nil, nil
 	}
-	return rule, &indexpb.Expiry{Action: action, AgeCutoffMs: computeAgeCutoff(rule.ExpirationDays, e.Now)}
+	return rule, &indexpb.Expiry{Action: action, AgeCutoffMs: e.computeAgeCutoff(rule.ExpirationDays)}
 }
 
 func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Subject) (*clusterpb.LifecycleRule, *indexpb.Expiry) {
 	rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-		return hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs, e.Now) && len(e.noncurrentNumbers) >= int(rule.NewerNoncurrentVersions)
+		return e.hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs) && len(e.noncurrentNumbers) >= int(rule.NewerNoncurrentVersions)
 	})
 	if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
 		e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
@@ -153,7 +170,7 @@ func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Su
 		return nil, nil
 	}
 	return rule, &indexpb.Expiry{
-		Action: indexpb.Expiry_NONCURRENT_VERSION, AgeCutoffMs: computeAgeCutoff(rule.NoncurrentDays, e.Now),
+		Action: indexpb.Expiry_NONCURRENT_VERSION, AgeCutoffMs: e.computeAgeCutoff(rule.NoncurrentDays),
 		RetainedVersionNumbers: e.noncurrentNumbers[:rule.NewerNoncurrentVersions],
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/tcp"
@@ -36,7 +37,8 @@ type Environment struct {
 	// RootKey is required on nodes with the control role.
 	RootKey config.RootKey
 	// LoadRootKey, if set, reads the file of RootKey again.
-	LoadRootKey func() (config.RootKey, error)
+	LoadRootKey    func() (config.RootKey, error)
+	CreationPermit identity.CreationPermit
 	// IndexFS holds the node's index directory.
 	IndexFS vfs.FS
 	// IsMountPoint reports whether a filesystem is mounted at a path of IndexFS. It is nil if none can be.
@@ -73,6 +75,7 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		}
 		return tcp.Listen(address)
 	}
+	environment.CreationPermit = cluster.GetCreationPermit()
 	environment.IsMountPoint = func(path string) bool { return drivefs.OS(path).IsMountPoint() }
 	environment.LockDirectories = func(isInUse func(string) bool) (func(), error) {
 		paths := slices.Clone(self.Drives)

@@ -178,6 +178,7 @@ func (n *Node) startClients() (err error) {
 		NodeID: n.self.ID(), Seeds: seeds, InitialVoterIDs: schedule.ListInitialVoters(seeds),
 		FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, IsMountPoint: n.environment.IsMountPoint,
 		Drives: n.environment.Drives, Logger: n.logger,
+		CreationPermit: n.environment.CreationPermit, CreationPermitName: config.CreationPermitName,
 	})
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, SiteNames: n.cluster.SiteNames(), Identity: n.identity,

@@ -46,7 +46,7 @@ func (n *Node) CheckReady() error {
 		return refusal
 	case clusterMap.Version == 0:
 		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
-	case !n.Control.IsTimeKnown():
+	case len(n.Control.ListSiteTimes()) == 0 && !n.Control.IsTimeKnown():
 		return errors.New("the node has not received the cluster time yet")
 	case !clusterMap.Header.IndexBootstrapped:
 		return errors.New("the index has not been created yet")

@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/s3/sigv4"
@@ -47,11 +49,8 @@ func (r *request) admit() error {
 	if r.operation.target == targetUnauthenticated || r.operation.target == targetForm {
 		return nil
 	}
-	err := r.requireClusterTime()
-	if err != nil && r.query.Has("X-Amz-Signature") {
-		return err
-	}
-	if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil {
+	err := r.parseAuthorization()
+	if err != nil {
 		return err
 	}
 	// A signature must not verify a length that chunked coding overrides, unless the signed decoded length bounds the body.
@@ -67,6 +66,30 @@ func (r *request) admit() error {
 	}
 	r.moveQueryToHeaders()
 	return r.checkRequest(r.http.Header)
+}
+
+// parseAuthorization sets r.authorization. While the sites disagree about the time, any of them may be right: a signed
+// header must be recent for one, and a presigned URL must be unexpired for all.
+func (r *request) parseAuthorization() (err error) {
+	var siteTimes []time.Time
+	timeErr, isPresigned := r.requireClusterTime(), r.query.Has("X-Amz-Signature")
+	if timeErr != nil {
+		siteTimes = r.listSiteTimes()
+	}
+	if timeErr == nil || len(siteTimes) == 0 && !isPresigned {
+		r.authorization, err = sigv4.Parse(r.http, r.query, r.now())
+		return err
+	}
+	if isPresigned {
+		siteTimes = siteTimes[max(0, len(siteTimes)-1):]
+	}
+	for _, now := range siteTimes {
+		r.authorization, err = sigv4.Parse(r.http, r.query, now)
+		if _, isSkewed := errors.AsType[*sigv4.ClockSkewError](err); !isSkewed && !errors.Is(err, sigv4.ErrExpired) {
+			return err
+		}
+	}
+	return timeErr
 }
 
 // requireClusterTime precedes the check of an expiry, which the local clock alone could postpone.

@@ -34,6 +34,7 @@ type handler struct {
 
 	checkAuthority func() error
 	isTimeKnown    func() bool
+	listSiteTimes  func() []time.Time
 	verifier       sigv4.Verifier
 	corsCache      corsCache
 	memory         documentMemory
@@ -56,7 +57,7 @@ func newHandler(options Options) *handler {
 		recorder: options.Recorder,
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
-	h.checkAuthority, h.isTimeKnown = options.CheckAuthority, options.IsTimeKnown
+	h.checkAuthority, h.isTimeKnown, h.listSiteTimes = options.CheckAuthority, options.IsTimeKnown, options.ListSiteTimes
 	if h.now == nil {
 		h.now = time.Now
 	}

@@ -88,9 +88,10 @@ type Cluster struct {
 	options Options
 	logger  *slog.Logger
 
-	mutex    sync.Mutex
-	random   *rand.Rand
-	machines []*machine
+	mutex          sync.Mutex
+	random         *rand.Rand
+	machines       []*machine
+	creationPermit creationPermit
 	// writtenRootKey is nil until WriteRootKeyFile is called.
 	writtenRootKey atomic.Pointer[config.RootKey]
 }
@@ -272,7 +273,8 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
 		RootKey: rootKey, LoadRootKey: c.makeRootKeyLoader(rootKey), IndexFS: indexFS, Now: time.Now,
-		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
+		CreationPermit: &c.creationPermit,
+		MemTableBytes:  cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
 		ChangeBufferBytes: c.options.ChangeBufferBytes, Logger: c.logger.With("at", member.Name),
 	}
 	for _, drive := range disks.Drives {

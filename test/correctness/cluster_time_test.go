@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 const (
@@ -144,7 +143,6 @@ func TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks(t *testing.T) {
 }
 
 func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the cluster time of node \d+ has offset 9(599|600)h`})
 	synctest.Test(t, func(t *testing.T) {
 		var siteOffsets [cluster.SiteCount]atomic.Int64
 		f := newFixtureWithSiteClocks(t, &siteOffsets)

@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // newFixtureWithoutClusterTime stores "key", and restarts two sites, of which that of node 0 is two hours behind.
@@ -27,18 +26,24 @@ func newFixtureWithoutClusterTime(t *testing.T) *fixture {
 	return f
 }
 
+// sendPresignedGet returns the status of a URL of "key" that is valid for ten minutes after signingTime.
+func (f *fixture) sendPresignedGet(gatewayIndex int, signingTime time.Time) int {
+	url := "http://" + f.Config.Nodes[gatewayIndex].S3Address + "/" + testcluster.Bucket + "/key"
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, url, nil)
+	requireNoError(f.t, err)
+	signer := sigv4.NewSigner(f.RootKey.AccessKey, f.RootKey.SecretKey, f.Config.Region)
+	requireNoError(f.t, signer.Presign(request, 10*time.Minute, signingTime))
+	received, err := f.newHTTPClient().Do(request)
+	requireNoError(f.t, err)
+	defer received.Body.Close()
+	return received.StatusCode
+}
+
 func TestExpiredURLIsRefusedWithoutClusterTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithoutClusterTime(t)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+f.Config.Nodes[0].S3Address+"/"+testcluster.Bucket+"/key", nil)
-		requireNoError(t, err)
-		signer := sigv4.NewSigner(f.RootKey.AccessKey, f.RootKey.SecretKey, f.Config.Region)
-		requireNoError(t, signer.Presign(request, 10*time.Minute, time.Now().Add(-2*time.Hour)))
-		received, err := f.newHTTPClient().Do(request)
-		requireNoError(t, err)
-		defer received.Body.Close()
-		if received.StatusCode != http.StatusServiceUnavailable {
-			t.Errorf("the expired URL returned %d, expected 503", received.StatusCode)
+		if status := f.sendPresignedGet(0, time.Now().Add(-2*time.Hour)); status != http.StatusServiceUnavailable {
+			t.Errorf("the expired URL returned %d, expected 503", status)
 		}
 		if actual := f.sendRequest(1, http.MethodGet, "key", ""); actual.body != "content" {
 			t.Errorf("a GET with a signed header returned %d from a gateway with a correct clock", actual.status)
@@ -47,10 +52,18 @@ func TestExpiredURLIsRefusedWithoutClusterTime(t *testing.T) {
 }
 
 func TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "the gateway with a correct clock is not ready: the node has not received the cluster time"})
 	synctest.Test(t, func(t *testing.T) {
-		if err := newFixtureWithoutClusterTime(t).Node(1).CheckReady(); err != nil {
-			t.Fatalf("the gateway with a correct clock is not ready: %v", err)
+		f := newFixtureWithoutClusterTime(t)
+		for gatewayIndex := range 2 {
+			if err := f.Node(gatewayIndex).CheckReady(); err != nil {
+				t.Fatalf("gateway %d is not ready: %v", gatewayIndex, err)
+			}
+			if actual := f.sendRequest(gatewayIndex, http.MethodGet, "key", ""); actual.body != "content" {
+				t.Errorf("gateway %d answered a GET with a signed header with %d", gatewayIndex, actual.status)
+			}
+			if status := f.sendPresignedGet(gatewayIndex, time.Now()); status != http.StatusOK {
+				t.Errorf("gateway %d answered a valid URL with %d", gatewayIndex, status)
+			}
 		}
 	})
 }

@@ -6,13 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestClusterWithEveryDriveUnmountedDeniesNoObject(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `GET gave status 404, expected 503`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		keys := f.putObjects(0, "photo", 1)
@@ -26,4 +27,35 @@ func TestClusterWithEveryDriveUnmountedDeniesNoObject(t *testing.T) {
 			t.Errorf("GET gave status %d, expected 503", status)
 		}
 	})
+}
+
+func TestClusterFormsOnMountedDrivesOrWithPermitInIndexDirectory(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, testcluster.Disks, string){
+		"mounted drives": func(_ *testing.T, disks testcluster.Disks, _ string) {
+			for _, drive := range disks.Drives {
+				drive.SetMountPoint(true)
+			}
+		},
+		"permit": func(t *testing.T, disks testcluster.Disks, indexDirectory string) {
+			requireNoError(t, disks.Index.MkdirAll(indexDirectory, 0o700))
+			file, err := disks.Index.Create(indexDirectory+"/"+config.CreationPermitName, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			requireNoError(t, file.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, testcluster.Options{Seed: 1})
+				f.Crash(f.ListNodes()...)
+				for _, nodeIndex := range f.ListNodes() {
+					disks := f.NewEmptyDisks(nodeIndex)
+					prepare(t, disks, f.Config.Nodes[nodeIndex].IndexDirectory)
+					f.ReplaceDisks(nodeIndex, disks)
+				}
+				f.Start(f.ListNodes()...)
+				f.WaitUntilReady()
+			})
+		})
+	}
 }

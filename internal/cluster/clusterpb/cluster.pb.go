@@ -606,7 +606,8 @@ type Header struct {
 	// It needs cluster version 5.
 	UnarchivedBeforeMs int64 `protobuf:"varint,48,opt,name=unarchived_before_ms,json=unarchivedBeforeMs,proto3" json:"unarchived_before_ms,omitempty"`
 	// Whatever was deleted before this time is erased, whatever the period.
-	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
+	ErasureRequestedMs int64         `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
+	ClockHistory       *ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"` // It needs cluster version 5.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -793,6 +794,13 @@ func (x *Header) GetErasureRequestedMs() int64 {
 		return x.ErasureRequestedMs
 	}
 	return 0
+}
+
+func (x *Header) GetClockHistory() *ClockHistory {
+	if x != nil {
+		return x.ClockHistory
+	}
+	return nil
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -3356,6 +3364,113 @@ func (x *ErasureReport) GetMapVersion() uint64 {
 	return 0
 }
 
+// ClockHistory relates the cluster time to the elapsed time, which advances with the boot clocks of two sites while
+// control has a leader. The two are equal before the first step.
+type ClockHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // When the history was last updated.
+	Steps         []*ClockStep           `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`                           // Oldest first.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockHistory) Reset() {
+	*x = ClockHistory{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockHistory) ProtoMessage() {}
+
+func (x *ClockHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
+func (*ClockHistory) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ClockHistory) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *ClockHistory) GetSteps() []*ClockStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// ClockStep is a change of the cluster time by more than a minute that no boot clocks have measured.
+type ClockStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"` // The cluster time minus the elapsed time, until the next step.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockStep) Reset() {
+	*x = ClockStep{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStep) ProtoMessage() {}
+
+func (x *ClockStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
+func (*ClockStep) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ClockStep) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *ClockStep) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
@@ -3374,7 +3489,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\x9e\b\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xe3\b\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3399,7 +3514,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x12*\n" +
 	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
 	"\x14unarchived_before_ms\x180 \x01(\x03R\x12unarchivedBeforeMs\x120\n" +
-	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"g\n" +
+	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12C\n" +
+	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +
@@ -3693,7 +3809,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vSTRAY_FILES\x10\x02\x12\x0f\n" +
 	"\vMOVED_FILES\x10\x03\x12\x0f\n" +
 	"\vINDEX_STORE\x10\x04\x12\x14\n" +
-	"\x10SET_ASIDE_STORES\x10\x05*R\n" +
+	"\x10SET_ASIDE_STORES\x10\x05\"`\n" +
+	"\fClockHistory\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x121\n" +
+	"\x05steps\x18\x02 \x03(\v2\x1b.tristore.cluster.ClockStepR\x05steps\"G\n" +
+	"\tClockStep\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs*R\n" +
 	"\n" +
 	"Versioning\x12\x12\n" +
 	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +
@@ -3722,7 +3846,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Versioning)(0),         // 0: tristore.cluster.Versioning
 	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
@@ -3759,6 +3883,8 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Locator)(nil),         // 32: tristore.cluster.Locator
 	(*ExtentBytes)(nil),     // 33: tristore.cluster.ExtentBytes
 	(*ErasureReport)(nil),   // 34: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),    // 35: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),       // 36: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -3772,31 +3898,33 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	11, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	10, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	16, // 11: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	2,  // 12: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	15, // 13: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	3,  // 14: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	4,  // 15: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	21, // 16: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	20, // 17: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	5,  // 18: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	0,  // 19: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	25, // 20: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	24, // 21: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	24, // 22: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	27, // 23: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	6,  // 24: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	1,  // 25: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	29, // 26: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	31, // 27: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 28: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 29: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 30: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	35, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	16, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	2,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	15, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	3,  // 15: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	4,  // 16: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	21, // 17: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	20, // 18: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	5,  // 19: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	0,  // 20: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	25, // 21: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	24, // 22: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	24, // 23: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	27, // 24: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	6,  // 25: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	1,  // 26: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	29, // 27: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	31, // 28: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	6,  // 29: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	1,  // 30: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	7,  // 31: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	36, // 32: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -3811,7 +3939,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

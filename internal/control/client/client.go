@@ -76,6 +76,7 @@ type Client struct {
 	logger    *slog.Logger
 	transport *rpc.Transport
 	clock     *control.Clock
+	siteTimes atomic.Pointer[siteTimes]
 	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.
 	bootTimeNs atomic.Int64
 	seeds      map[uint32]*clusterpb.Node

@@ -123,13 +123,12 @@ func (c *Client) sendHeartbeat() error {
 		return err
 	}
 	sentAt := time.Now()
-	request.WallTimeNs, request.WallClockStepNs = c.sampleWallClock()
-	request.ClusterTimeNs = c.clock.ReadNs()
+	c.sampleClocks(request)
 	response, err := attemptCall(c.lifetime, c, control.HeartbeatMethod, request, heartbeatTimeout)
 	if err != nil {
 		return err
 	}
-	c.acceptTime(response.ClusterTimeNs, sentAt)
+	c.acceptTime(response, sentAt)
 	c.isRollbackExcluded.CompareAndSwap(false, response.RollbackExcluded)
 	c.isRepairIdle.Store(response.RepairIdle)
 	return c.acceptResponse(response)

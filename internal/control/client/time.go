@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
 )
 
 // Now returns the cluster time, which the wall clocks of no single node or site can move. It keeps
@@ -21,21 +22,41 @@ func (c *Client) IsTimeKnown() bool { return c.clock.IsKnown() }
 // WaitForTime returns the cluster time as soon as it is known, or an error if ctx ends first.
 func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) { return c.clock.WaitForTime(ctx) }
 
-// sampleWallClock returns the fields wall_time_ns and wall_clock_step_ns of a heartbeat.
-func (c *Client) sampleWallClock() (wallTimeNs, stepNs int64) {
-	wallTimeNs = c.clock.ReadWallClock().UnixNano()
-	bootTimeNs := wallTimeNs - int64(c.config.BootClock())
-	if !c.IsTimeKnown() || control.AreClocksClose(wallTimeNs, c.clock.ReadNs()) {
-		c.bootTimeNs.Store(bootTimeNs)
-	}
-	return wallTimeNs, bootTimeNs - c.bootTimeNs.Load()
+// siteTimes holds the clocks of sites that disagree.
+type siteTimes struct {
+	timesNs    []int64
+	receivedAt time.Time
 }
 
-// acceptTime applies the cluster time that the leader read after sentAt, unless it is zero.
-func (c *Client) acceptTime(clusterTimeNs int64, sentAt time.Time) {
-	// A longer round trip means that this process was paused, and is too imprecise for a first adjustment.
-	if roundTrip := time.Since(sentAt); clusterTimeNs != 0 && roundTrip <= heartbeatTimeout {
-		c.clock.Adjust(clusterTimeNs, clusterTimeNs+int64(roundTrip))
+// ListSiteTimes returns the clock of each site in ascending order, if the cluster time is unknown because they disagree.
+func (c *Client) ListSiteTimes() (times []time.Time) {
+	if received := c.siteTimes.Load(); received != nil && !c.IsTimeKnown() {
+		for _, timeNs := range received.timesNs {
+			times = append(times, time.Unix(0, timeNs).Add(time.Since(received.receivedAt)))
+		}
+	}
+	return times
+}
+
+// sampleClocks sets the times of a heartbeat.
+func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
+	request.WallTimeNs, request.BootClockNs = c.clock.ReadWallClock().UnixNano(), new(int64(c.config.BootClock()))
+	request.ClusterTimeNs = c.clock.ReadNs()
+	bootTimeNs := request.WallTimeNs - *request.BootClockNs
+	if request.ClusterTimeNs == 0 || control.AreClocksClose(request.WallTimeNs, request.ClusterTimeNs) {
+		c.bootTimeNs.Store(bootTimeNs)
+	}
+	request.WallClockStepNs = bootTimeNs - c.bootTimeNs.Load()
+}
+
+// acceptTime applies the times that the leader read after sentAt.
+func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
+	switch roundTrip := time.Since(sentAt); {
+	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.
+	case response.ClusterTimeNs != 0:
+		c.clock.Adjust(response.ClusterTimeNs, response.ClusterTimeNs+int64(roundTrip))
+	case len(response.SiteTimesNs) > 0:
+		c.siteTimes.Store(&siteTimes{timesNs: response.SiteTimesNs, receivedAt: sentAt})
 	}
 }
 

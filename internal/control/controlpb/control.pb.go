@@ -981,6 +981,7 @@ type HeartbeatRequest struct {
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
 	WallClockStepNs int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	BootClockNs     *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
 	Partitioned     bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
 	PartialProgress *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // Of the groups that the node maintains.
 	IndexSpace      *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                // Absent while no store is open, and before release 0.4.0.
@@ -1144,6 +1145,13 @@ func (x *HeartbeatRequest) GetWallClockStepNs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetBootClockNs() int64 {
+	if x != nil && x.BootClockNs != nil {
+		return *x.BootClockNs
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetPartitioned() bool {
 	if x != nil {
 		return x.Partitioned
@@ -1224,9 +1232,10 @@ type MapResponse struct {
 	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
 	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
-	RepairIdle       bool  `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
-	ClusterTimeNs    int64 `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
-	RollbackExcluded bool  `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
+	RepairIdle       bool    `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	ClusterTimeNs    int64   `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
+	SiteTimesNs      []int64 `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
+	RollbackExcluded bool    `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1294,6 +1303,13 @@ func (x *MapResponse) GetClusterTimeNs() int64 {
 		return x.ClusterTimeNs
 	}
 	return 0
+}
+
+func (x *MapResponse) GetSiteTimesNs() []int64 {
+	if x != nil {
+		return x.SiteTimesNs
+	}
+	return nil
 }
 
 func (x *MapResponse) GetRollbackExcluded() bool {
@@ -1823,7 +1839,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xd0\a\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\x8b\b\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1847,16 +1863,18 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
-	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12 \n" +
+	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12'\n" +
+	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
-	"indexSpace\"N\n" +
+	"indexSpaceB\x10\n" +
+	"\x0e_boot_clock_ns\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xfa\x01\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9e\x02\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1865,7 +1883,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
 	"\vrepair_idle\x18\x04 \x01(\bR\n" +
 	"repairIdle\x12&\n" +
-	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12+\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12\"\n" +
+	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12+\n" +
 	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xb4\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
 	"\n" +
@@ -2004,6 +2023,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_Hints)(nil),
 		(*Command_Renew)(nil),
 	}
+	file_internal_control_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

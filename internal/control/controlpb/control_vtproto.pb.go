@@ -373,6 +373,10 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		copy(tmpContainer, rhs)
 		r.SiteNames = tmpContainer
 	}
+	if rhs := m.BootClockNs; rhs != nil {
+		tmpVal := *rhs
+		r.BootClockNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +420,11 @@ func (m *MapResponse) CloneVT() *MapResponse {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.MapUpdate = tmpBytes
+	}
+	if rhs := m.SiteTimesNs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SiteTimesNs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1218,6 +1227,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if !this.PartialProgress.EqualVT(that.PartialProgress) {
 		return false
 	}
+	if p, q := this.BootClockNs, that.BootClockNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1273,6 +1285,15 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 	}
 	if this.RollbackExcluded != that.RollbackExcluded {
 		return false
+	}
+	if len(this.SiteTimesNs) != len(that.SiteTimesNs) {
+		return false
+	}
+	for i, vx := range this.SiteTimesNs {
+		vy := that.SiteTimesNs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2331,6 +2352,14 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootClockNs != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.BootClockNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.PartialProgress != nil {
 		size, err := m.PartialProgress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2578,6 +2607,17 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SiteTimesNs) > 0 {
+		for iNdEx := len(m.SiteTimesNs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SiteTimesNs[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SiteTimesNs)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.RollbackExcluded {
 		i--
@@ -3454,6 +3494,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		l = m.PartialProgress.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BootClockNs != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3499,6 +3542,9 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.RollbackExcluded {
 		n += 3
+	}
+	if len(m.SiteTimesNs) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SiteTimesNs)*8)) + len(m.SiteTimesNs)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6036,6 +6082,17 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootClockNs", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BootClockNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6306,6 +6363,58 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RollbackExcluded = bool(v != 0)
+		case 71:
+			if wireType == 1 {
+				var v int64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SiteTimesNs = append(m.SiteTimesNs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SiteTimesNs) == 0 {
+					m.SiteTimesNs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SiteTimesNs = append(m.SiteTimesNs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteTimesNs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

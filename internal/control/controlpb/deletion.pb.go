@@ -92,13 +92,14 @@ func (x *DeletionStateRequest) GetReadsOnlySequence() bool {
 
 // DeletionState is everything in control on which the deletion of shard files rests, from one snapshot.
 type DeletionState struct {
-	state                    protoimpl.MessageState `protogen:"open.v1"`
-	Group                    *clusterpb.Group       `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Extents                  []*clusterpb.Extent    `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"` // Those of the request that exist.
-	QuarantinePeriodMs       int64                  `protobuf:"varint,3,opt,name=quarantine_period_ms,json=quarantinePeriodMs,proto3" json:"quarantine_period_ms,omitempty"`
-	DeletionsSuspendedReason string                 `protobuf:"bytes,4,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
-	LastExtentSequence       uint64                 `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
-	LastBucketId             uint64                 `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
+	state                    protoimpl.MessageState  `protogen:"open.v1"`
+	Group                    *clusterpb.Group        `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Extents                  []*clusterpb.Extent     `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"` // Those of the request that exist.
+	QuarantinePeriodMs       int64                   `protobuf:"varint,3,opt,name=quarantine_period_ms,json=quarantinePeriodMs,proto3" json:"quarantine_period_ms,omitempty"`
+	ClockHistory             *clusterpb.ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"`
+	DeletionsSuspendedReason string                  `protobuf:"bytes,4,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
+	LastExtentSequence       uint64                  `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
+	LastBucketId             uint64                  `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *DeletionState) GetQuarantinePeriodMs() int64 {
 	return 0
 }
 
+func (x *DeletionState) GetClockHistory() *clusterpb.ClockHistory {
+	if x != nil {
+		return x.ClockHistory
+	}
+	return nil
+}
+
 func (x *DeletionState) GetDeletionsSuspendedReason() string {
 	if x != nil {
 		return x.DeletionsSuspendedReason
@@ -186,11 +194,12 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xba\x02\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xff\x02\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
-	"\x14quarantine_period_ms\x18\x03 \x01(\x03R\x12quarantinePeriodMs\x12<\n" +
+	"\x14quarantine_period_ms\x18\x03 \x01(\x03R\x12quarantinePeriodMs\x12C\n" +
+	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x12<\n" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
 	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +
 	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketIdB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
@@ -209,19 +218,21 @@ func file_internal_control_controlpb_deletion_proto_rawDescGZIP() []byte {
 
 var file_internal_control_controlpb_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_control_controlpb_deletion_proto_goTypes = []any{
-	(*DeletionStateRequest)(nil), // 0: tristore.control.DeletionStateRequest
-	(*DeletionState)(nil),        // 1: tristore.control.DeletionState
-	(*clusterpb.Group)(nil),      // 2: tristore.cluster.Group
-	(*clusterpb.Extent)(nil),     // 3: tristore.cluster.Extent
+	(*DeletionStateRequest)(nil),   // 0: tristore.control.DeletionStateRequest
+	(*DeletionState)(nil),          // 1: tristore.control.DeletionState
+	(*clusterpb.Group)(nil),        // 2: tristore.cluster.Group
+	(*clusterpb.Extent)(nil),       // 3: tristore.cluster.Extent
+	(*clusterpb.ClockHistory)(nil), // 4: tristore.cluster.ClockHistory
 }
 var file_internal_control_controlpb_deletion_proto_depIdxs = []int32{
 	2, // 0: tristore.control.DeletionState.group:type_name -> tristore.cluster.Group
 	3, // 1: tristore.control.DeletionState.extents:type_name -> tristore.cluster.Extent
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: tristore.control.DeletionState.clock_history:type_name -> tristore.cluster.ClockHistory
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_deletion_proto_init() }

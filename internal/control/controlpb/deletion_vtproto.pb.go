@@ -52,6 +52,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r := new(DeletionState)
 	r.Group = m.Group.CloneVT()
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
+	r.ClockHistory = m.ClockHistory.CloneVT()
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
 	r.LastBucketId = m.LastBucketId
@@ -143,6 +144,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 		return false
 	}
 	if this.LastBucketId != that.LastBucketId {
+		return false
+	}
+	if !this.ClockHistory.EqualVT(that.ClockHistory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -248,6 +252,18 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockHistory != nil {
+		size, err := m.ClockHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.LastBucketId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBucketId))
 		i--
@@ -345,6 +361,10 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.LastBucketId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBucketId))
+	}
+	if m.ClockHistory != nil {
+		l = m.ClockHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -690,6 +710,42 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClockHistory == nil {
+				m.ClockHistory = &clusterpb.ClockHistory{}
+			}
+			if err := m.ClockHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

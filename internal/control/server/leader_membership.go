@@ -24,7 +24,6 @@ const (
 func (l *leader) runMembership(ctx context.Context) {
 	epochStart := time.Now()
 	for timing.Sleep(ctx, minimumMembershipInterval) {
-		l.timeSource.updateTime(l.getMap())
 		observation := l.buildObservation()
 		current := observation.Map.Header
 		header := current.CloneVT()
@@ -42,6 +41,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
 		cluster.ApplyVersionDefaults(header.Settings, release.Version(header.ClusterVersion))
+		header.ClockHistory = l.timeSource.updateTime(observation.Map, !header.EqualVT(current))
 		if !header.EqualVT(current) {
 			change.Header = header
 		}

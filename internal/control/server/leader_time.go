@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -27,21 +28,33 @@ const (
 // site is absent, the current cluster time takes its vote, so the time moves only in a direction on
 // which both other sites agree. With fewer than two votes, the monotonic clock alone carries it.
 //
-// A time server can step the wall clocks of all sites at once. Where the vote would move the time by more
-// than a minute, or the time is unknown, the clocks therefore vote without their steps, unless isStepConfirmed.
+// A time server can step the wall clocks of all sites at once, and nodes can restart with wrong ones. Where the vote would
+// move the time by more than a minute, or the time is unknown, the clocks therefore vote without their steps and start
+// offsets, unless isStepConfirmed.
 //
-// A new leader starts from the time that its node had from the previous one. Nothing is stored, so
-// a time that was wrong in two sites has no effect after their clocks are corrected.
+// A new leader starts from the time that its node had from the previous one. No stored time binds the vote, so a time that
+// was wrong has no effect after the clocks are corrected. The clock history keeps it from ending a period early.
 type timeSource struct {
 	*control.Clock
 
-	samplesMutex sync.Mutex
-	samples      map[uint32]clockSample
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	samples map[uint32]clockSample
+	steps   *stepDetector
+	// siteTimesNs holds the vote of each site, if the last ones established no time.
+	siteTimesNs []int64
 }
 
 type clockSample struct {
+	writerID           uint64
 	wallTimeNs, stepNs int64
-	receivedAt         time.Time
+	// startOffsetNs is the wall clock, without its steps, minus the cluster time at the first sample that had one.
+	// It is zero once the two have agreed.
+	startOffsetNs  int64
+	hasStartOffset bool
+	// elapsedNs is the node's boot clock plus bootOriginNs, which made it equal to that of the stepDetector at the first sample.
+	elapsedNs, bootOriginNs int64
+	receivedAt              time.Time
 }
 
 // extrapolateNs returns what the sampled wall clock shows now.
@@ -49,42 +62,94 @@ func (s clockSample) extrapolateNs() int64 { return s.wallTimeNs + int64(time.Si
 
 func (s clockSample) extrapolateWithoutStepsNs() int64 { return s.extrapolateNs() - s.stepNs }
 
+func (s clockSample) extrapolateWithoutOffsetsNs() int64 {
+	return s.extrapolateWithoutStepsNs() - s.startOffsetNs
+}
+
+func (s clockSample) extrapolateElapsedNs() int64 {
+	return s.elapsedNs + int64(time.Since(s.receivedAt))
+}
+
 func newTimeSource(nodeClock *control.Clock) *timeSource {
-	source := &timeSource{Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}}
+	source := &timeSource{Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}, steps: newStepDetector()}
 	if nowNs := nodeClock.ReadNs(); nowNs != 0 {
 		source.Adjust(nowNs, nowNs)
 	}
 	return source
 }
 
-// recordHeartbeat samples the sender's wall clock. It ignores a delayed heartbeat, because after a
+// recordHeartbeat samples the sender's clocks. It ignores a delayed heartbeat, because after a
 // pause of the leader the queued heartbeats would show that every clock is behind.
 func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *controlpb.HeartbeatRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	nowNs := s.ReadNs()
 	isDelayed := nowNs != 0 && heartbeat.ClusterTimeNs != 0 && time.Duration(nowNs-heartbeat.ClusterTimeNs) > maxClockSampleDelay
 	if heartbeat.WallTimeNs == 0 || isDelayed {
 		return
 	}
-	s.samplesMutex.Lock()
-	s.samples[nodeID] = clockSample{wallTimeNs: heartbeat.WallTimeNs, stepNs: heartbeat.WallClockStepNs, receivedAt: time.Now()}
-	s.samplesMutex.Unlock()
+	sample, found := s.samples[nodeID]
+	if !found || sample.writerID != heartbeat.WriterId {
+		sample = clockSample{writerID: heartbeat.WriterId}
+	}
+	if sample.receivedAt.IsZero() || heartbeat.BootClockNs == nil {
+		sample.bootOriginNs = s.steps.clock.ReadNs() - heartbeat.GetBootClockNs()
+	}
+	sample.elapsedNs = heartbeat.GetBootClockNs() + sample.bootOriginNs
+	sample.wallTimeNs, sample.stepNs, sample.receivedAt = heartbeat.WallTimeNs, heartbeat.WallClockStepNs, time.Now()
+	// The sender's cluster time comes first, so that the nodes can correct a leader that has started from a wrong one.
+	switch referenceNs := cmp.Or(heartbeat.ClusterTimeNs, nowNs); {
+	case referenceNs == 0:
+	case control.AreClocksClose(sample.wallTimeNs, referenceNs):
+		sample.startOffsetNs, sample.hasStartOffset = 0, true
+	case !sample.hasStartOffset:
+		sample.startOffsetNs, sample.hasStartOffset = sample.wallTimeNs-sample.stepNs-referenceNs, true
+	}
+	s.samples[nodeID] = sample
 	if nowNs == 0 {
-		s.updateTime(m)
+		s.followVote(m)
 	}
 }
 
-// updateTime moves the cluster time to the time that the sites vote for.
-func (s *timeSource) updateTime(m *cluster.Map) {
+// updateTime moves the cluster time to the time that the sites vote for, and returns the clock history that m should have.
+func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterpb.ClockHistory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.steps.planHistory(m, cmp.Or(s.followVote(m), s.ReadNs()), isHeaderChanging)
+}
+
+// followVote returns the time that the sites vote for, or zero. It moves the cluster time there, unless that is a step
+// which the clock history of m lacks: no node may store a time from after such a step.
+func (s *timeSource) followVote(m *cluster.Map) int64 {
+	if elapsedNs := chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateElapsedNs), s.steps.clock.ReadNs()); elapsedNs != 0 {
+		s.steps.clock.Adjust(elapsedNs-int64(maxClockSampleDelay), elapsedNs+int64(maxClockSampleDelay))
+	}
 	currentNs, wallClocks := s.ReadNs(), s.listSiteClocks(m, clockSample.extrapolateNs)
 	timeNs := chooseClusterTime(wallClocks, currentNs)
 	if currentNs == 0 || timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
-		if steadyClocks := s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs); !isStepConfirmed(timeNs, wallClocks, steadyClocks) {
-			timeNs = chooseClusterTime(steadyClocks, currentNs)
+		if !isStepConfirmed(timeNs, wallClocks, s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs)) {
+			timeNs = chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateWithoutOffsetsNs), currentNs)
 		}
 	}
+	s.siteTimesNs = nil
 	if timeNs != 0 {
-		s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
+		if _, isStep := s.steps.compareTime(m.Header.GetClockHistory(), timeNs); !isStep {
+			s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
+		}
+	} else if currentNs == 0 && len(wallClocks) >= cluster.SiteCount-1 {
+		for _, clocks := range wallClocks {
+			s.siteTimesNs = append(s.siteTimesNs, findMedian(clocks))
+		}
+		slices.Sort(s.siteTimesNs)
 	}
+	return timeNs
+}
+
+// reportTime sets the times in the response to a heartbeat.
+func (s *timeSource) reportTime(response *controlpb.MapResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response.ClusterTimeNs, response.SiteTimesNs = s.ReadNs(), s.siteTimesNs
 }
 
 // isStepConfirmed reports whether all sites show timeNs, and one of them does so without a step. That is the case
@@ -98,10 +163,8 @@ func isStepConfirmed(timeNs int64, wallClocks, steadyClocks [][]int64) bool {
 	return len(wallClocks) == cluster.SiteCount && !slices.ContainsFunc(wallClocks, disagrees) && slices.ContainsFunc(steadyClocks, agrees)
 }
 
-// listSiteClocks returns the clocks of each site in which most live nodes have a recent sample.
+// listSiteClocks returns the clocks of each site in which most live nodes have a recent sample. The caller holds the mutex.
 func (s *timeSource) listSiteClocks(m *cluster.Map, readClock func(clockSample) int64) (siteClocks [][]int64) {
-	s.samplesMutex.Lock()
-	defer s.samplesMutex.Unlock()
 	var clocks [cluster.SiteCount][]int64
 	var missingCounts [cluster.SiteCount]int
 	for nodeID, node := range m.Nodes {
@@ -124,8 +187,8 @@ func (s *timeSource) listSiteClocks(m *cluster.Map, readClock func(clockSample) 
 
 // computeOffset returns a node's wall clock minus the leader's time, or zero without a sample.
 func (s *timeSource) computeOffset(nodeID uint32) time.Duration {
-	s.samplesMutex.Lock()
-	defer s.samplesMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	sample, found := s.samples[nodeID]
 	if !found {
 		return 0

@@ -98,7 +98,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 		timing.Notify(l.membershipWake)
 	}
 	response, err := l.offerUpdate(ctx, m, request.MapVersion)
-	response.ClusterTimeNs = l.timeSource.ReadNs()
+	l.timeSource.reportTime(response)
 	response.RollbackExcluded = l.sequenceCheck.hasPassed.Load()
 	busyMaintainers := l.busyMaintainers.Load()
 	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]

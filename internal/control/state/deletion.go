@@ -19,6 +19,7 @@ func ReadDeletionState(reader Reader, request *controlpb.DeletionStateRequest) (
 		}
 	}
 	result := &controlpb.DeletionState{
+		ClockHistory:             entities.Header.GetClockHistory(),
 		QuarantinePeriodMs:       entities.Header.GetSettings().GetQuarantinePeriodMs(),
 		DeletionsSuspendedReason: entities.Header.GetDeletionsSuspendedReason(),
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ func (o OS) IsMountPoint() bool {
 // isPlainHostDirectory reports whether the mount at path is a subdirectory of a filesystem whose root is
 // mounted only outside this namespace. That is how a container sees the bare mount point of an unmounted drive.
 func isPlainHostDirectory(mounts []*procfs.MountInfo, path string) bool {
+	// The mount table has these characters in octal.
+	path = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(path)
 	for _, mount := range slices.Backward(mounts) { // A later mount covers an earlier one.
 		if mount.MountPoint == path {
 			return !slices.ContainsFunc(mounts, func(other *procfs.MountInfo) bool {

@@ -30,6 +30,13 @@ func TestContainerVolumeOfPlainDirectoryIsNoMountPoint(t *testing.T) {
 	}
 }
 
+func TestContainerVolumeWithSpaceInItsPathIsNoMountPoint(t *testing.T) {
+	mounts := []*procfs.MountInfo{{MajorMinorVer: "8:1", Root: `/mnt/drive\0401`, MountPoint: `/mnt/drive\0401`}}
+	if !isPlainHostDirectory(mounts, "/mnt/drive 1") {
+		t.Error("isPlainHostDirectory is false, expected true")
+	}
+}
+
 func TestOnlyRootOfFilesystemIsMountPoint(t *testing.T) {
 	for path, expected := range map[string]bool{"/dev": true, t.TempDir(): false, t.TempDir() + "/missing": false} {
 		if actual := OS(path).IsMountPoint(); actual != expected {

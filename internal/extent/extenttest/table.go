@@ -264,5 +264,5 @@ func (t *Table) ReadDeletionState(ctx context.Context, groupID uint32, extentIDs
 		return cluster.DeletionState{}, cluster.ErrDeletionsSuspended
 	}
 	rows, err := t.GetExtents(ctx, extentIDs)
-	return cluster.NewDeletionState(clusterMap.Groups[groupID], rows, clusterMap.Settings().QuarantinePeriodMs), err
+	return cluster.NewDeletionState(clusterMap.Groups[groupID], rows, clusterMap.Settings().QuarantinePeriodMs, clusterMap.Header.GetClockHistory()), err
 }

@@ -35,9 +35,11 @@ type SurveyResponse struct {
 	// Names a drive that has not answered, so that has_joined may be wrongly false.
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Of the caller. Absent if neither the cached map nor that of the local control replica lists it.
-	Registration  *Registration `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registration *Registration `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Unless has_joined: each data drive is a mount point. False before release 0.4.0.
+	AreDrivesMounted bool `protobuf:"varint,6,opt,name=are_drives_mounted,json=areDrivesMounted,proto3" json:"are_drives_mounted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -103,6 +105,13 @@ func (x *SurveyResponse) GetRegistration() *Registration {
 		return x.Registration
 	}
 	return nil
+}
+
+func (x *SurveyResponse) GetAreDrivesMounted() bool {
+	if x != nil {
+		return x.AreDrivesMounted
+	}
+	return false
 }
 
 // Registration is what a map says about one node.
@@ -207,7 +216,7 @@ var File_internal_identity_identitypb_identity_proto protoreflect.FileDescriptor
 
 const file_internal_identity_identitypb_identity_proto_rawDesc = "" +
 	"\n" +
-	"+internal/identity/identitypb/identity.proto\x12\x11tristore.identity\"\xc6\x01\n" +
+	"+internal/identity/identitypb/identity.proto\x12\x11tristore.identity\"\xf4\x01\n" +
 	"\x0eSurveyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -215,7 +224,8 @@ const file_internal_identity_identitypb_identity_proto_rawDesc = "" +
 	"has_joined\x18\x02 \x01(\bR\thasJoined\x12\x17\n" +
 	"\ahas_map\x18\x03 \x01(\bR\x06hasMap\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12C\n" +
-	"\fregistration\x18\x05 \x01(\v2\x1f.tristore.identity.RegistrationR\fregistration\"Y\n" +
+	"\fregistration\x18\x05 \x01(\v2\x1f.tristore.identity.RegistrationR\fregistration\x12,\n" +
+	"\x12are_drives_mounted\x18\x06 \x01(\bR\x10areDrivesMounted\"Y\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +

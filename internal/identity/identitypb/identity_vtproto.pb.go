@@ -30,6 +30,7 @@ func (m *SurveyResponse) CloneVT() *SurveyResponse {
 	r.HasMap = m.HasMap
 	r.Failure = m.Failure
 	r.Registration = m.Registration.CloneVT()
+	r.AreDrivesMounted = m.AreDrivesMounted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -95,6 +96,9 @@ func (this *SurveyResponse) EqualVT(that *SurveyResponse) bool {
 		return false
 	}
 	if !this.Registration.EqualVT(that.Registration) {
+		return false
+	}
+	if this.AreDrivesMounted != that.AreDrivesMounted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -177,6 +181,16 @@ func (m *SurveyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreDrivesMounted {
+		i--
+		if m.AreDrivesMounted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Registration != nil {
 		size, err := m.Registration.MarshalToSizedBufferVT(dAtA[:i])
@@ -331,6 +345,9 @@ func (m *SurveyResponse) SizeVT() (n int) {
 	if m.Registration != nil {
 		l = m.Registration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AreDrivesMounted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -513,6 +530,26 @@ func (m *SurveyResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreDrivesMounted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreDrivesMounted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

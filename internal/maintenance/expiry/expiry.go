@@ -76,18 +76,24 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 	firstSeenTimes := map[string]time.Time{}
 	err := visitUploads(ctx, e.Index, bucketID, "", func(uploads []*indexpb.ListedUpload) error {
 		for _, listed := range uploads {
-			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
-			if uploadID := string(listed.Upload.UploadId); age < 0 {
+			initiated, uploadID := time.UnixMilli(listed.Upload.InitiatedMs), string(listed.Upload.UploadId)
+			if initiated.After(now) {
 				firstSeenTimes[uploadID] = cmp.Or(e.futureUploads[bucketID][uploadID], time.Now())
-				age = time.Since(firstSeenTimes[uploadID])
 			}
-			if age <= maxAge || e.hasAbortRule(bucketID, listed.Key) {
+			isDue := func() bool {
+				age := e.Source.Map().Header.ClockHistory.DiscountSteps(now, maxAge).Sub(initiated)
+				if initiated.After(now) {
+					age = time.Since(firstSeenTimes[uploadID])
+				}
+				return age > maxAge && !e.hasAbortRule(bucketID, listed.Key)
+			}
+			if !isDue() {
 				continue
 			}
 			if err := confirmDeletionsAllowed(ctx, e.Runner); err != nil {
 				return err
 			}
-			if e.hasAbortRule(bucketID, listed.Key) { // The refreshed map has a new rule.
+			if !isDue() { // The refreshed map has a new rule, or a step of the cluster time.
 				continue
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}

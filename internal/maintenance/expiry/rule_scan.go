@@ -39,6 +39,8 @@ type ruleScan struct {
 	configuration *indexpb.BucketConfiguration
 	span          indexkey.Span
 	now           time.Time
+	// clockHistory is that of the start of the scan.
+	clockHistory *clusterpb.ClockHistory
 }
 
 // expiration is one action of a rule, on a version or on an upload.
@@ -54,6 +56,7 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 	if err := confirmDeletionsAllowed(ctx, s.Runner); err != nil {
 		return err
 	}
+	s.clockHistory = s.Source.Map().Header.ClockHistory
 	rules := lifecycle.Rules(s.bucket.LifecycleRules)
 	currentPrefixes := rules.ListPrefixes(lifecycle.ExpiresCurrent)
 	for _, prefix := range currentPrefixes {
@@ -84,7 +87,7 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory bool) error {
 	scan := index.VersionScan{Prefix: indexkey.Encode(s.bucket.Id, prefix), Limit: versionPageSize, NeedsHistory: needsHistory, IncludesTags: true}
 	span := s.span.Intersect(indexkey.PrefixSpan(scan.Prefix))
-	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now}
+	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now, ClockHistory: s.clockHistory}
 	for cursor := (index.VersionCursor{Key: span.Start}); span.Contains(cursor.Key); {
 		if err := s.checkMap(); err != nil {
 			return err
@@ -119,7 +122,7 @@ func selectExpirations(evaluator *lifecycle.Evaluator, page []*indexpb.ListedVer
 }
 
 func (s *ruleScan) scanUploads(ctx context.Context, prefix string) error {
-	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now}
+	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now, ClockHistory: s.clockHistory}
 	return visitUploads(ctx, s.Index, s.bucket.Id, prefix, func(page []*indexpb.ListedUpload) error {
 		var expirations []expiration
 		for _, listed := range page {
@@ -139,6 +142,9 @@ func (s *ruleScan) checkMap() error {
 	}
 	if clusterMap.Buckets[s.bucket.Id].GetConfigurationVersion() != s.bucket.ConfigurationVersion {
 		return index.ErrStaleConfiguration
+	}
+	if !clusterMap.Header.ClockHistory.HasSameSteps(s.clockHistory) {
+		return errors.New("the cluster time has stepped during the scan")
 	}
 	return nil
 }

@@ -28,16 +28,16 @@ const (
 
 // planAction chooses the step for row, which is nil if the extent does not exist. An extent that was renewed
 // after it was listed is above collectableEpoch. Its proof would raise a floor that rejects the commits of live writers.
-func planAction(row *clusterpb.Extent, collectableEpoch uint64, now time.Time, quarantinePeriod time.Duration) action {
-	age := now.Sub(time.UnixMilli(row.GetQuarantinedMs()))
+func planAction(row *clusterpb.Extent, collectableEpoch uint64, now time.Time, quarantinePeriod time.Duration, history *clusterpb.ClockHistory) action {
+	start := time.UnixMilli(row.GetQuarantinedMs())
 	switch {
 	case row.GetState() == clusterpb.Extent_SEALED && row.Epoch <= collectableEpoch && !cluster.IsRecoveryExtent(row.Id):
 		return actionReclaim
 	case row.GetState() != clusterpb.Extent_QUARANTINED:
 		return actionNone
-	case age >= quarantinePeriod:
+	case history.DiscountSteps(now, quarantinePeriod).Sub(start) >= quarantinePeriod:
 		return actionEndQuarantine
-	case age < -quarantinePeriod: // The start time is wrong, and waiting for it could take years.
+	case now.Sub(start) < -quarantinePeriod: // The start time is wrong, and waiting for it could take years.
 		return actionRestartQuarantine
 	default:
 		return actionNone
@@ -53,7 +53,7 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 	row := state.Extents[extentID]
 	// Until then, the newest recovery point may have the extent as sealed, or lack the relocation of its records.
 	period := max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)
-	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period), nil
+	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period, state.ClockHistory), nil
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.

@@ -27,7 +27,7 @@ func TestPlanAction(t *testing.T) {
 		"start slightly ahead":         {buildQuarantined(-time.Second, 1), actionNone},
 		"start far ahead":              {buildQuarantined(-2*time.Hour, 1), actionRestartQuarantine},
 	} {
-		if actual := planAction(test.row, collectableEpoch, now, time.Hour); actual != test.expected {
+		if actual := planAction(test.row, collectableEpoch, now, time.Hour, nil); actual != test.expected {
 			t.Errorf("%s: the action is %d, expected %d", name, actual, test.expected)
 		}
 	}

@@ -83,7 +83,7 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 	clusterMap := s.Source.Map()
 	period := cluster.Duration(clusterMap.Settings().QuarantinePeriodMs)
 	for shard := range s.quarantines[groupID] {
-		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period) {
+		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period, clusterMap.Header.ClockHistory) {
 			return !clusterMap.AreDeletionsSuspended()
 		}
 	}
@@ -132,7 +132,7 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 				switch {
 				case state.Extents[extentID] != nil:
 					delete(quarantine, shard)
-				case quarantine.HasEnded(shard, now, state.QuarantinePeriod):
+				case quarantine.HasEnded(shard, now, state.QuarantinePeriod, state.ClockHistory):
 					delete(quarantine, shard)
 					failures = append(failures, s.deleteStrayFile(ctx, shard))
 				default:

@@ -69,7 +69,7 @@ func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clust
 func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) bool {
 	settings := clusterMap.Settings()
 	if row.State == clusterpb.Extent_QUARANTINED {
-		return planAction(row, clusterMap.Header.CollectableEpoch, now, cluster.Duration(settings.QuarantinePeriodMs)) == actionEndQuarantine
+		return planAction(row, clusterMap.Header.CollectableEpoch, now, cluster.Duration(settings.QuarantinePeriodMs), clusterMap.Header.ClockHistory) == actionEndQuarantine
 	}
 	ageMs := now.UnixMilli() - row.MeasuredMs
 	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs || row.MeasuredMs < clusterMap.ComputeErasureCutoff(now.UnixMilli())

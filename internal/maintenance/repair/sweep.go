@@ -124,7 +124,8 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
 		s.staleFiles[shard] = true
 		extentIDs = append(extentIDs, file.ExtentID)
-		isDue = isDue || !s.quarantine.HasBegun(shard, now) || s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
+		isDue = isDue || !s.quarantine.HasBegun(shard, now) ||
+			s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs), clusterMap.Header.ClockHistory)
 	}
 	if !isDue {
 		return nil
@@ -152,7 +153,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 			}
 		case state.Group.Move.GetDestinationDriveId() == address.DriveID && int(state.Group.Move.GetSlot()) == file.Slot:
 			delete(s.quarantine, shard)
-		case s.quarantine.HasEnded(shard, now, state.QuarantinePeriod):
+		case s.quarantine.HasEnded(shard, now, state.QuarantinePeriod, state.ClockHistory):
 			firstErr = cmp.Or(firstErr, s.deleteStaleFile(ctx, clusterMap, state, shard, blockCount))
 		default:
 			s.quarantine.Add(shard, s.config.Clock.Now())

@@ -1,0 +1,36 @@
+package clusterpb
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestStepsEndNoPeriodEarlyAndDelayNoneForever(t *testing.T) {
+	const period, interval, stepRoundCount = 10 * time.Hour, time.Hour, 200
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		now := time.UnixMilli(1_800_000_000_000)
+		history := &ClockHistory{ElapsedMs: now.UnixMilli()}
+		var storedTimes []time.Time
+		for round := range stepRoundCount + int(period/interval) + 1 {
+			now = now.Add(interval)
+			history.ElapsedMs += interval.Milliseconds()
+			if round < stepRoundCount && random.IntN(3) == 0 {
+				now = now.Add(time.Duration(random.IntN(81)-40) * interval)
+				history.AddStep(now.UnixMilli())
+			}
+			storedTimes = append(storedTimes, now)
+			for _, observed := range []time.Time{now, now.AddDate(1, 0, 0)} { // The second has a step that history lacks.
+				for i := max(0, len(storedTimes)-int(period/interval)); i < len(storedTimes); i++ {
+					if history.DiscountSteps(observed, period).Sub(storedTimes[i]) >= period {
+						t.Fatalf("seed %d: the period that began in round %d has ended in round %d", seed, i, round)
+					}
+				}
+			}
+		}
+		if actual := history.DiscountSteps(now, period); !actual.Equal(now) || len(history.Steps) > maxClockStepCount {
+			t.Errorf("seed %d: a period after the last of %d stored steps, the time is %v, expected %v", seed, len(history.Steps), actual, now)
+		}
+	}
+}
