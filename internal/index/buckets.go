@@ -29,6 +29,8 @@ const (
 	closingPollInterval = 100 * time.Millisecond
 	// A mutation cancels a deletion after waiting for it this many times.
 	maxClosingPolls = 15
+	// maxDroppedUploadRows bounds the time for which one step of a deletion occupies the replicas of a range.
+	maxDroppedUploadRows = 5000
 )
 
 // DeleteBucket makes the deletion of a bucket without versions final in every range, dropping its
@@ -162,11 +164,19 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 	c.config.FaultHook.Reach(PointBucketBeforeFinish)
 	var mutex sync.Mutex
 	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.changeMarker(ctx, indexpb.Mutation_FINISH_BUCKET_DELETION, key, decision)
-		mutex.Lock()
-		defer mutex.Unlock()
-		released = append(released, result.GetReleased()...)
-		return result.GetDetails().GetNextKey(), err
+		for {
+			arguments := &indexpb.Arguments{Marker: decision}
+			if c.config.Source.Map().Supports(release.Release040) {
+				arguments.UploadRowLimit = maxDroppedUploadRows
+			}
+			result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_FINISH_BUCKET_DELETION, Key: key, Arguments: arguments})
+			mutex.Lock()
+			released = append(released, result.GetReleased()...)
+			mutex.Unlock()
+			if err != nil || !result.GetDetails().GetHasUploads() {
+				return result.GetDetails().GetNextKey(), err
+			}
+		}
 	})
 	return released, decision.GetState() == indexpb.BucketMarker_DELETED, err
 }

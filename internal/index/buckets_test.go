@@ -144,3 +144,22 @@ func TestConcurrentDeletersAndWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestDeleteBucketDropsMoreUploadsThanOneStep(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		var creations sync.WaitGroup
+		for worker := range 100 {
+			creations.Go(func() {
+				for upload := range 51 {
+					f.createUpload(fmt.Sprint("a", worker), fmt.Sprint(upload))
+				}
+			})
+		}
+		creations.Wait()
+		f.createUploadWithParts("z", "u", 11)
+		released, err := f.client.DeleteBucket(f.ctx, bucketID)
+		f.expectSuccess(err)
+		f.expectReleased(released, 11)
+		f.expectReferences("z")
+	})
+}

@@ -598,6 +598,7 @@ type Arguments struct {
 	IfNullVersion              *ObjectVersion `protobuf:"bytes,50,opt,name=if_null_version,json=ifNullVersion,proto3" json:"if_null_version,omitempty"`                                           // As if_version, for the key's null version, which need not be current.
 	KeepsNoncurrentNullVersion bool           `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
 	ExpectsVersionId           *bool          `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
+	UploadRowLimit             uint32         `protobuf:"varint,70,opt,name=upload_row_limit,json=uploadRowLimit,proto3" json:"upload_row_limit,omitempty"`                                       // Unless zero, FINISH_BUCKET_DELETION drops no further upload after this many rows.
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -779,6 +780,13 @@ func (x *Arguments) GetExpectsVersionId() bool {
 	return false
 }
 
+func (x *Arguments) GetUploadRowLimit() uint32 {
+	if x != nil {
+		return x.UploadRowLimit
+	}
+	return 0
+}
+
 // VersionSelector is an S3 version ID.
 type VersionSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -911,9 +919,11 @@ func (x *Expiry) GetRetainedVersionNumbers() []uint64 {
 
 // Relocation replaces consecutive locators of one row by a locator of the same bytes.
 type Relocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldLocators   []*clusterpb.Locator   `protobuf:"bytes,1,rep,name=old_locators,json=oldLocators,proto3" json:"old_locators,omitempty"`
-	NewLocator    *clusterpb.Locator     `protobuf:"bytes,2,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OldLocators []*clusterpb.Locator   `protobuf:"bytes,1,rep,name=old_locators,json=oldLocators,proto3" json:"old_locators,omitempty"`
+	NewLocator  *clusterpb.Locator     `protobuf:"bytes,2,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	// Unless zero, the version that is tried before all rows of the key are searched. It needs release.Release040.
+	VersionId     uint64 `protobuf:"fixed64,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +970,13 @@ func (x *Relocation) GetNewLocator() *clusterpb.Locator {
 		return x.NewLocator
 	}
 	return nil
+}
+
+func (x *Relocation) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
 }
 
 // ETag matches an object with this digest and part count. An empty digest matches any object.
@@ -1501,6 +1518,7 @@ type Details struct {
 	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
 	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
+	HasUploads             bool                 `protobuf:"varint,70,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`                                               // FINISH_BUCKET_DELETION has stopped at its upload_row_limit.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1624,6 +1642,13 @@ func (x *Details) GetNextBelowVersionNumber() uint64 {
 		return *x.NextBelowVersionNumber
 	}
 	return 0
+}
+
+func (x *Details) GetHasUploads() bool {
+	if x != nil {
+		return x.HasUploads
+	}
+	return false
 }
 
 // ListedVersion is a version or, if object is absent, a common prefix.
@@ -2645,7 +2670,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
 	"\x10CONFIGURE_BUCKET\x100\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xc9\b\n" +
+	"\x04MOVE\x10'\"\xf3\b\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2674,7 +2699,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\x12E\n" +
 	"\x0fif_null_version\x182 \x01(\v2\x1d.tristore.index.ObjectVersionR\rifNullVersion\x12A\n" +
 	"\x1dkeeps_noncurrent_null_version\x183 \x01(\bR\x1akeepsNoncurrentNullVersion\x121\n" +
-	"\x12expects_version_id\x184 \x01(\bH\x00R\x10expectsVersionId\x88\x01\x01B\x15\n" +
+	"\x12expects_version_id\x184 \x01(\bH\x00R\x10expectsVersionId\x88\x01\x01\x12(\n" +
+	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimitB\x15\n" +
 	"\x13_expects_version_id\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
@@ -2692,12 +2718,14 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\rDELETE_MARKER\x10\x02\x12\n" +
 	"\n" +
 	"\x06UPLOAD\x10\x03B\x10\n" +
-	"\x0e_age_cutoff_ms\"\x86\x01\n" +
+	"\x0e_age_cutoff_ms\"\xa5\x01\n" +
 	"\n" +
 	"Relocation\x12<\n" +
 	"\fold_locators\x18\x01 \x03(\v2\x19.tristore.cluster.LocatorR\voldLocators\x12:\n" +
 	"\vnew_locator\x18\x02 \x01(\v2\x19.tristore.cluster.LocatorR\n" +
-	"newLocator\"=\n" +
+	"newLocator\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x03 \x01(\x06R\tversionId\"=\n" +
 	"\x04ETag\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -2755,7 +2783,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x81\x05\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xa2\x05\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2773,7 +2801,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vmodified_ms\x18\v \x01(\x03R\n" +
 	"modifiedMs\x129\n" +
 	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
-	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01B\x1c\n" +
+	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12\x1f\n" +
+	"\vhas_uploads\x18F \x01(\bR\n" +
+	"hasUploadsB\x1c\n" +
 	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +

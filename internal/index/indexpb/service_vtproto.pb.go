@@ -76,6 +76,7 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.Expiry = m.Expiry.CloneVT()
 	r.IfNullVersion = m.IfNullVersion.CloneVT()
 	r.KeepsNoncurrentNullVersion = m.KeepsNoncurrentNullVersion
+	r.UploadRowLimit = m.UploadRowLimit
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -178,6 +179,7 @@ func (m *Relocation) CloneVT() *Relocation {
 	}
 	r := new(Relocation)
 	r.NewLocator = m.NewLocator.CloneVT()
+	r.VersionId = m.VersionId
 	if rhs := m.OldLocators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
@@ -401,6 +403,7 @@ func (m *Details) CloneVT() *Details {
 	r.Upload = m.Upload.CloneVT()
 	r.Route = m.Route.CloneVT()
 	r.ModifiedMs = m.ModifiedMs
+	r.HasUploads = m.HasUploads
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -988,6 +991,9 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	if p, q := this.ExpectsVersionId, that.ExpectsVersionId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.UploadRowLimit != that.UploadRowLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1081,6 +1087,9 @@ func (this *Relocation) EqualVT(that *Relocation) bool {
 		}
 	}
 	if !this.NewLocator.EqualVT(that.NewLocator) {
+		return false
+	}
+	if this.VersionId != that.VersionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1465,6 +1474,9 @@ func (this *Details) EqualVT(that *Details) bool {
 		}
 	}
 	if p, q := this.NextBelowVersionNumber, that.NextBelowVersionNumber; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.HasUploads != that.HasUploads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2164,6 +2176,13 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadRowLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadRowLimit))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ExpectsVersionId != nil {
 		i--
 		if *m.ExpectsVersionId {
@@ -2528,6 +2547,12 @@ func (m *Relocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VersionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VersionId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.NewLocator != nil {
 		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
@@ -3067,6 +3092,18 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUploads {
+		i--
+		if m.HasUploads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.NextBelowVersionNumber != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NextBelowVersionNumber))
@@ -4273,6 +4310,9 @@ func (m *Arguments) SizeVT() (n int) {
 	if m.ExpectsVersionId != nil {
 		n += 3
 	}
+	if m.UploadRowLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadRowLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4337,6 +4377,9 @@ func (m *Relocation) SizeVT() (n int) {
 	if m.NewLocator != nil {
 		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VersionId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4591,6 +4634,9 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if m.NextBelowVersionNumber != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.NextBelowVersionNumber))
+	}
+	if m.HasUploads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5900,6 +5946,25 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.ExpectsVersionId = &b
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadRowLimit", wireType)
+			}
+			m.UploadRowLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadRowLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6297,6 +6362,16 @@ func (m *Relocation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
+			}
+			m.VersionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7894,6 +7969,26 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NextBelowVersionNumber = &v
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUploads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUploads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

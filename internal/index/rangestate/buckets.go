@@ -1,6 +1,9 @@
 package rangestate
 
 import (
+	"bytes"
+	"errors"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -40,9 +43,31 @@ func (c *change) changeBucketMarker() (indexpb.Status, error) {
 	c.result.Details = &indexpb.Details{NextKey: descriptor.EndKey, Marker: marker}
 	if c.mutation.Kind == indexpb.Mutation_FINISH_BUCKET_DELETION && marker.GetState() == indexpb.BucketMarker_DELETED {
 		keys := GetSpan(descriptor).Intersect(indexkey.BucketSpan(bucketID))
-		return indexpb.Status_OK, c.dropUploadRows(makeUploadSpan(keys), nil)
+		return indexpb.Status_OK, c.dropUploads(makeUploadSpan(keys), c.mutation.Arguments.GetUploadRowLimit())
 	}
 	return indexpb.Status_OK, nil
+}
+
+// dropUploads drops whole uploads from the start of span, until rowLimit is reached unless that is zero.
+func (c *change) dropUploads(span replication.Span, rowLimit uint32) error {
+	if rowLimit > 0 {
+		var rowCount uint32
+		var end []byte
+		err := c.batch.Scan(span, func(rowKey, _ []byte) error {
+			if _, isPart := parseUploadKey(rowKey); !isPart && rowCount >= rowLimit {
+				end = bytes.Clone(rowKey)
+				return errPageFull
+			}
+			rowCount++
+			return nil
+		})
+		if errors.Is(err, errPageFull) {
+			span.End, c.result.Details.HasUploads = end, true
+		} else if err != nil {
+			return err
+		}
+	}
+	return c.dropUploadRows(span, nil)
 }
 
 func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.Status, error) {

@@ -18,14 +18,25 @@ func (c *change) relocate() (indexpb.Status, error) {
 		return indexpb.Status_INVALID, nil
 	}
 	status := indexpb.Status_CONDITION_FAILED
+	var remaining []*indexpb.Relocation
 	var firstLocators []*clusterpb.Locator
 	for _, relocation := range relocations {
+		if isApplied, err := c.relocateVersion(relocation); err != nil {
+			return 0, err
+		} else if isApplied {
+			status = indexpb.Status_OK
+			continue
+		}
+		remaining = append(remaining, relocation)
 		firstLocators = append(firstLocators, relocation.OldLocators[0])
+	}
+	if len(remaining) == 0 {
+		return status, nil
 	}
 	err := visitLocatorRows(c.batch, c.mutation.Key, listExtentIDs(firstLocators), func(row locatorRow) {
 		previousLocators := slices.Clone(*row.locators)
 		isChanged := false
-		for _, relocation := range relocations {
+		for _, relocation := range remaining {
 			isChanged = row.replaceLocators(relocation) || isChanged
 		}
 		if isChanged {
@@ -34,6 +45,28 @@ func (c *change) relocate() (indexpb.Status, error) {
 		}
 	})
 	return status, err
+}
+
+// relocateVersion applies relocation to the version that it names, and reports whether that holds the old locators.
+// A search would read every version of the key in the same extent.
+func (c *change) relocateVersion(relocation *indexpb.Relocation) (bool, error) {
+	if relocation.VersionId == 0 {
+		return false, nil
+	}
+	key := c.mutation.Key
+	version, isInHistory, err := loadVersion(c.batch, key, &indexpb.VersionSelector{HasVersionId: true, VersionId: relocation.VersionId})
+	if version == nil || err != nil {
+		return false, err
+	}
+	row, previousLocators := locatorRow{MakeObjectKey(key), version, &version.Locators}, slices.Clone(version.Locators)
+	if isInHistory {
+		row.rowKey = makeHistoryKey(key, version.VersionNumber)
+	}
+	if !row.replaceLocators(relocation) {
+		return false, nil
+	}
+	c.saveLocatorRow(row, previousLocators)
+	return true, nil
 }
 
 // saveLocatorRow writes a row whose locators were previousLocators, with its lookup rows.

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -68,7 +69,11 @@ func (r *Rewriter) relocateBatch(ctx context.Context, records []*outputRecord, e
 	defer cancel()
 	byKey := map[index.Key][]*indexpb.Relocation{}
 	for _, record := range records {
-		byKey[record.indexKey()] = append(byKey[record.indexKey()], &indexpb.Relocation{OldLocators: record.sources, NewLocator: record.locator})
+		relocation := &indexpb.Relocation{OldLocators: record.sources, NewLocator: record.locator}
+		if r.Source.Map().Supports(release.Release040) {
+			relocation.VersionId = record.VersionID
+		}
+		byKey[record.indexKey()] = append(byKey[record.indexKey()], relocation)
 	}
 	var mutations errgroup.Group
 	for key, relocations := range byKey {
