@@ -1,4 +1,4 @@
-# Rebalancing oscillates on drives with few extents
+# Rebalancing oscillated on drives with few extents
 
 ## Found
 
@@ -10,16 +10,27 @@ It counted 469 replacements among 288 slots in 6 minutes. In the model of the sc
 
 ## Cause
 
-Rebalancing follows the current bytes of each slot, which a few writes and deletions change.
+Rebalancing followed the current bytes of each slot, which a few writes and deletions change.
 
 ## Fix
 
-Open. None was attempted.
+The leader notes when a slot loses 2.5% of the mean drive's load within an hour. For the next hour, a move must also even out the nominal
+sizes of the groups on two drives that differ by 7%. Writes and deletions do not change those sizes, and added drives still receive slots.
+
+Three rules without that history failed in the model:
+
+| A move must also even out | Moves | Returns |
+| --- | --- | --- |
+| The larger of each slot's bytes and its share of all bytes | 4,300 | 3,724 |
+| The same, between drives that differ by 12% | 245 | 69 |
+| The nominal sizes, by any amount | 98 | 11 |
+
+The last would also never correct a lasting imbalance of bytes.
 
 ## Test
 
-`TestChurnOnFullDrivesMovesNoSlotBack`, marked as expected to fail.
+`TestChurnOnFullDrivesMovesNoSlotBack`, `TestChurnDoesNotPreventRebalancing`.
 
 ## Cost
 
-None.
+After a large deletion, only the allocation of new extents evens out the bytes for an hour. A new leader starts without the history.

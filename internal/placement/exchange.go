@@ -105,6 +105,13 @@ func (s *exchangeSearch) extend(candidates []transfer, weight float64) {
 // isChoiceAllowed reports whether the chosen transfers keep the spread, and each drive can receive its
 // slots before it gives up any.
 func (s *exchangeSearch) isChoiceAllowed() bool {
+	var size float64
+	for _, chosen := range s.chosen {
+		size += math.Copysign(chosen.group.computeSize(), chosen.weight)
+	}
+	if !s.isGainLasting(s.source, s.destination, size) {
+		return false
+	}
 	for _, chosen := range s.chosen {
 		if !chosen.isChecked {
 			chosen.isChecked, chosen.keepsSpread = true, s.keepsSpread(chosen.group, chosen.from, chosen.to)

@@ -78,6 +78,9 @@ type siteState struct {
 // Layout is a mutable model of the assignment of group slots to drives. Every choice updates the
 // model, so consecutive choices account for each other. It is not safe for concurrent use.
 type Layout struct {
+	// HasChurn means that deletions have recently changed the loads of drives as much as a move would.
+	HasChurn bool
+
 	random *rand.Rand
 	drives map[uint64]*driveState
 	groups map[uint32]*Group

@@ -155,6 +155,19 @@ func (b *siteBalancer) rateTransfer(source, destination *driveState, weight floa
 	return max(load, b.computeLoad(source, -weight))
 }
 
+// isGainLasting reports whether a transfer of slots with a total size may follow the stored bytes. Under churn it must
+// also even out the sizes of the two drives' groups, which no write or deletion changes.
+func (b *siteBalancer) isGainLasting(source, destination *driveState, size float64) bool {
+	if !b.layout.HasChurn {
+		return true
+	}
+	computeShare := func(drive *driveState, addedSize float64) float64 {
+		return (drive.totalSize + addedSize) / float64(drive.CapacityBytes)
+	}
+	return size > 0 && computeShare(source, 0) > (1+b.layout.exchangeTolerance)*computeShare(destination, 0) &&
+		computeShare(destination, size) < computeShare(source, -size*minimumMoveGain)
+}
+
 func (b *siteBalancer) planSingleMoves() {
 	tolerance := b.layout.moveTolerance
 	for _, source := range b.drives {
@@ -181,7 +194,8 @@ func (b *siteBalancer) findMove(source *driveState) (best []Move) {
 		if destination == nil {
 			continue
 		}
-		if load := b.rateTransfer(source, destination, weight); load < bestLoad && b.keepsSpread(group, source, destination) {
+		if load := b.rateTransfer(source, destination, weight); load < bestLoad && b.keepsSpread(group, source, destination) &&
+			b.isGainLasting(source, destination, group.computeSize()) {
 			best, bestLoad = []Move{{Group: group.ID, Slot: slot, Destination: destination.ID}}, load
 		}
 	}

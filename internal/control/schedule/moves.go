@@ -29,7 +29,7 @@ func CountPausableGroups(m *cluster.Map) int {
 // Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
-	moveCount := 0
+	moveCount, hasChurn := 0, o.Churn.detectChurn(o)
 	unavailableSites := o.Map.FindUnavailableSites()
 	hasOutage := slices.Contains(unavailableSites[:], true)
 	hasUrgentRebuild := o.Map.HasUrgentRebuild()
@@ -56,6 +56,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		return changed
 	}
 	layout := BuildLayout(o, func(uint32) bool { return true }, random)
+	layout.HasChurn = hasChurn
 	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
 	moves := planRebuildMoves(layout, blockedSlots, limit)
 	if len(moves) == 0 && !hasOutage {

@@ -40,6 +40,8 @@ type Observation struct {
 	TermDuration time.Duration
 	// SinceOutage is the time since each site was last unavailable, at most TermDuration.
 	SinceOutage [cluster.SiteCount]time.Duration
+	// Churn is the history that PlanGrowth reads and extends. It may be nil.
+	Churn *ChurnDetector
 }
 
 // isAbsent reports whether node has been down for delay, not counting an outage of its site, and

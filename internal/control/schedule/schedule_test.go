@@ -27,7 +27,7 @@ type model struct {
 func newModel(t *testing.T, nodesPerSite, drivesPerNode int) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(3, 4)), Observation: &Observation{
 		Map: cluster.NewEmptyMap(), Summaries: map[uint32]*clusterpb.GroupSummary{}, Nodes: map[uint32]NodeObservation{},
-		NowMs: 1e12, SinceOutage: [3]time.Duration{time.Hour, time.Hour, time.Hour},
+		NowMs: 1e12, Churn: &ChurnDetector{}, SinceOutage: [3]time.Duration{time.Hour, time.Hour, time.Hour},
 	}}
 	m.addNodes(nodesPerSite, drivesPerNode, testDriveBytes)
 	m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})

@@ -29,8 +29,10 @@ const (
 // runGrowth starts and cancels slot moves, and creates groups.
 func (l *leader) runGrowth(ctx context.Context) {
 	random := newRandom()
+	var churn schedule.ChurnDetector
 	for {
 		observation := l.buildObservation()
+		observation.Churn = &churn
 		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)}) {
 			timing.Notify(l.placementWake)
 		}

@@ -5,12 +5,39 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/test/knownissue"
 )
+
+func (m *model) emptyGroup(groupID uint32) {
+	for _, driveID := range m.Map.Groups[groupID].DriveIds {
+		m.findReport(driveID).AvailableBytes += cluster.CountSlotBlocks(m.Summaries[groupID]) * drive.BlockSize
+	}
+	m.Summaries[groupID] = nil
+	m.addExtent(groupID, 0)
+}
+
+func TestChurnDoesNotPreventRebalancing(t *testing.T) {
+	for _, addsDrives := range []bool{true, false} {
+		m := newModel(t, 4, 3)
+		m.writeUntilFill(0.7)
+		m.completeGrowth()
+		m.emptyGroup(1)
+		m.completeGrowth()
+		expected := 0.1
+		if addsDrives {
+			m.addNodes(2, 3, testDriveBytes)
+			expected += 0.15 // A drive can have the empty slot.
+		} else {
+			m.NowMs += churnPeriodMs
+		}
+		movedBytes := m.completeGrowth()
+		if _, deviation := m.measureFill(); movedBytes == 0 || deviation > expected {
+			t.Errorf("with addsDrives %t, %d bytes moved, and the deviation is %.2f, expected at most %.2f", addsDrives, movedBytes, deviation, expected)
+		}
+	}
+}
 
 // Each drive holds a few extents per slot. Each round deletes the extents of one group, and writes as many bytes again.
 func TestChurnOnFullDrivesMovesNoSlotBack(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `moves returned a slot to a drive that it had left`})
 	const fill = 0.7
 	m := newModel(t, 4, 3)
 	m.writeUntilFill(fill)
@@ -20,11 +47,7 @@ func TestChurnOnFullDrivesMovesNoSlotBack(t *testing.T) {
 	groupIDs := m.Map.ListGroupIDs()
 	for round := range 200 {
 		before, emptiedID := m.Map, groupIDs[round%len(groupIDs)]
-		for _, driveID := range before.Groups[emptiedID].DriveIds {
-			m.findReport(driveID).AvailableBytes += cluster.CountSlotBlocks(m.Summaries[emptiedID]) * drive.BlockSize
-		}
-		m.Summaries[emptiedID] = nil
-		m.addExtent(emptiedID, 0)
+		m.emptyGroup(emptiedID)
 		m.completeGrowth()
 		m.writeUntilFill(fill)
 		for _, groupID := range groupIDs {
