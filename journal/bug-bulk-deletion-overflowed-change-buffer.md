@@ -16,7 +16,7 @@ The buffer was written only every 2 s, and nothing slowed its writers.
 ## Fix
 
 A buffer that is a quarter full is written at once. Until then, a store delays requests with deletions, and it [limits those in progress](bug-one-deletion-request-overflowed-change-buffer.md).
-A backlog that has lasted 10 s delays nothing, because a full cluster needs deletions before its log can be written. Rows with thousands of locators can still overflow the buffer; `undelete` then reports the gap.
+A backlog that has lasted 10 s delays nothing, because a full cluster needs deletions before its log can be written. Large rows needed [another fix](bug-large-rows-overflowed-change-buffer.md).
 
 ## Test
 

@@ -14,12 +14,12 @@ The status derives from what the running nodes have examined. The completion is 
 
 ## Fix
 
-Open. None was attempted.
+`erase status` stores the completion in the header before it reports it. A new request or a metadata recovery clears it.
 
 ## Test
 
-`TestCompletedErasureStaysCompleteAfterARestart`, marked as expected to fail.
+`TestCompletedErasureStaysCompleteAfterARestart`
 
 ## Cost
 
-None.
+One map change per erasure. It needs cluster version 5.

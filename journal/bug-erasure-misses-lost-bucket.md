@@ -14,12 +14,15 @@ A recovery only reports such buckets. Nothing deletes their rows, and the status
 
 ## Fix
 
-Open. None was attempted. An operator would have to choose between restoring and deleting the bucket.
+The recovery restores such a bucket as `recovered-ID`, and names it in a warning. Its objects can then be read, deleted and erased like any others.
+Deleting the rows at the release was rejected: after an accepted loss of control, they can be the only copy of any number of acknowledged objects.
+
+The rows of a bucket that was lost without a recovery at cluster version 5 stay until the next one.
 
 ## Test
 
-`TestErasureCoversTheRowsOfABucketThatARecoveryLost`, marked as expected to fail.
+`TestErasureCoversTheRowsOfABucketThatARecoveryLost`, which now reads and deletes the object before the erasure, and `TestRecoveryRestoresADeletedBucketWhoseObjectsReturn`.
 
 ## Cost
 
-None.
+It needs cluster version 5, which adds a command and `Bucket.former_name`.

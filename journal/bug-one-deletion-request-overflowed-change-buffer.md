@@ -17,12 +17,11 @@ That fix admitted one request whole, whatever the size of the buffer.
 A store has one deletion in progress for each 32 KiB of its buffer, which is 1,024 by default, and commits a larger request in several steps.
 The first attempt refused the excess instead. At 128 MiB, concurrent requests then got `SlowDown` for many keys, and `TestConcurrentBulkDeletionsAreBounded` failed.
 
-The limit counts deletions, because a leader does not know the size of a row before it applies the command. Rows above 24 KiB, or above about 3 KiB
-if all nine stores of a cell are at their limit at once, can still overflow the buffer. `undelete` then reports the gap.
+Large rows needed [another fix](bug-large-rows-overflowed-change-buffer.md).
 
 ## Test
 
-`TestUndeleteFindsEveryKeyOfABulkDeletion`, with a concurrency of 600. `TestUndeleteFindsEveryKeyOfABulkDeletionOfLargeRows` is expected to fail.
+`TestUndeleteFindsEveryKeyOfABulkDeletion`, with a concurrency of 600.
 
 ## Cost
 

@@ -22,4 +22,4 @@ The leader writes the log before it acknowledges a change of access keys or the 
 
 ## Cost
 
-One stripe per such change. If it cannot be written, a recovery can still undo the change, and `recover` says so.
+One stripe per such change. If it cannot be written, the request [fails](bug-unarchived-revocation-is-acknowledged.md).

@@ -21,9 +21,4 @@ No such attempt followed these fixes:
 These were seen once or only read, and have no test.
 
 - A leader that restarts without control dates deletions by its own clock, which could hide them from `undelete`.
-- Deletions stop waiting for the change log after 10 s of backlog, even if the log makes progress.
-- The reconciliation of buckets after a recovery may race with DeleteBucket, and `--release` may be accepted before it.
-- If a recovery is interrupted after its fence and the old voters return, PUTs fail until `recover --confirm`, and no finding says so.
-- After an accepted loss from copies that predate a drain, 18 of 24 objects were unreadable for a while, and then healed for an unknown reason.
-- With a hung drive, `recover` restored reads but had not returned after 130 s.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.

@@ -134,6 +134,7 @@ func describeUnfinishedRecovery(report recovery.Report, err error) error {
 	if report.Index != nil && report.Index.GroupCount > 0 {
 		printRecoveryResult(&results, "Index", report.Index)
 	}
+	printRecoveryWarnings(&results, report)
 	if results.Len() == 0 {
 		return err
 	}
@@ -145,7 +146,7 @@ func checkRecovery(report recovery.Report) error {
 	hasWarning := func(result *recovery.Result) bool {
 		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0)
 	}
-	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.LostBucketCount > 0, exitWarning, "the recovery has finished with warnings")
+	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.LostBucketCount+report.UncheckedGroupCount > 0, exitWarning, "the recovery has finished with warnings")
 }
 
 // reportRecovery prints result, and lists the uploads that the recovered index lacks.
@@ -193,11 +194,28 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UnscannedExtentCount > 0 {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
-	if report.LostBucketCount > 0 {
-		fmt.Fprintf(output, "WARNING: the index has objects of %d buckets that control lacks. They cannot be read.\n", report.LostBucketCount)
-	}
+	printRecoveryWarnings(output, report.Report)
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
+}
+
+func printRecoveryWarnings(output io.Writer, report recovery.Report) {
+	if report.LostBucketCount > len(report.RestoredBuckets) {
+		fmt.Fprintf(output, "WARNING: the index has objects of %d buckets that control lacks. They cannot be read.\n", report.LostBucketCount)
+	}
+	for _, bucket := range report.RestoredBuckets {
+		fmt.Fprintf(output, "WARNING: the index has objects of a bucket that control lacked (former name: %s). They are in bucket %s of owner %q; copy or delete them.\n",
+			cmp.Or(bucket.FormerName, "unknown"), bucket.Name, bucket.Owner)
+	}
+	if len(report.DanglingKeys) > 0 {
+		fmt.Fprintf(output, "WARNING: %d keys have a version or a part that cannot be read, because its extent was deleted after the recovery point:\n", len(report.DanglingKeys))
+	}
+	for _, key := range report.DanglingKeys {
+		fmt.Fprintf(output, "  %s %q\n", key.Bucket, key.Key)
+	}
+	if report.UncheckedGroupCount > 0 {
+		fmt.Fprintf(output, "WARNING: most drives of %d placement groups do not answer, so their deleted extents are unknown. Repeat this command when they do.\n", report.UncheckedGroupCount)
+	}
 }
 
 func printRecoveryResult(output io.Writer, name string, result *recovery.Result) {

@@ -31,6 +31,7 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 		}
 		header := m.Header.CloneVT()
 		header.ErasureRequestedMs = s.Now().Add(cluster.ErasureRequestDelay).UnixMilli()
+		header.CompletedErasureMs = 0 // A wrong clock may have dated it after this request.
 		header.CheckpointRequestedMs = header.ErasureRequestedMs
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
@@ -42,7 +43,25 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 	if evidence.ControlErr != nil {
 		return adminapi.Erasure{}, fmt.Errorf("read the nodes' erasure reports: %w", evidence.ControlErr)
 	}
-	return health.NewSnapshot(evidence).DescribeErasure(), checkErasureSupport(evidence.Map)
+	erasure := health.NewSnapshot(evidence).DescribeErasure()
+	if err := checkErasureSupport(evidence.Map); err != nil || len(erasure.Remaining) > 0 {
+		return erasure, err
+	}
+	return erasure, s.recordCompletedErasure(ctx, evidence.Map)
+}
+
+// recordCompletedErasure stores that the erasure request of m is complete, unless a metadata recovery has followed m.
+// Only a control node may change the header.
+func (s *Service) recordCompletedErasure(ctx context.Context, m *cluster.Map) error {
+	requestedMs := m.Header.ErasureRequestedMs
+	if m.Header.CompletedErasureMs == requestedMs || !m.Supports(release.Release040) || !m.Nodes[s.Transport.NodeID()].GetRoles().GetControl() {
+		return nil
+	}
+	return s.Control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		if header.RecoveryIncarnation == m.Header.RecoveryIncarnation && header.ErasureRequestedMs == requestedMs {
+			header.CompletedErasureMs = requestedMs
+		}
+	})
 }
 
 // ReadCommitIndexes implements purge.Surveyor.

@@ -80,7 +80,7 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 		}
 		return nil, fmt.Errorf("%w: %s is the last administrator's key; rotate it first", errRefused, key.Id)
 	})
-	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
+	return describeKey(s.Control.Map().AccessKeys[request.ID]), s.confirmWithdrawal(ctx, err)
 }
 
 func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {
@@ -91,7 +91,7 @@ func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (
 		}
 		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(m, key, request.Scopes, request.Unrestricted)
 	})
-	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
+	return describeKey(s.Control.Map().AccessKeys[request.ID]), s.confirmWithdrawal(ctx, err)
 }
 
 // addKey stores new credentials with the rights that buildKey returns.

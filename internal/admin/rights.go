@@ -8,9 +8,13 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/release"
 )
+
+// maxArchiveAttempts waits of the control leader outlast the move of its log to another placement group.
+const maxArchiveAttempts = 4
 
 var (
 	errReadOnly = errors.New("a read-only administrator's key does not allow this request")
@@ -50,6 +54,26 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 		}
 		return change, nil
 	})
+}
+
+// confirmWithdrawal follows a change that withdraws rights, whose result is changeErr. It fails with control.ErrNotArchived
+// if a metadata recovery would return those rights. A repeated request, which changes nothing, is confirmed too.
+func (s *Service) confirmWithdrawal(ctx context.Context, changeErr error) error {
+	if changeErr != nil || !s.Control.Map().Supports(release.Release040) {
+		return changeErr
+	}
+	err := s.Control.ConfirmArchive(ctx)
+	for attempt := 1; attempt < maxArchiveAttempts && errors.Is(err, control.ErrNotArchived); attempt++ {
+		err = s.Control.ConfirmArchive(ctx)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, control.ErrNotArchived):
+		return control.ErrNotArchived
+	default:
+		return fmt.Errorf("%w (%w)", control.ErrNotArchived, err)
+	}
 }
 
 // RequireFullRights refuses a request unless the key of an administrator who is not read-only is attached to it.

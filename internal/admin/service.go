@@ -201,6 +201,8 @@ func writeResponse(w http.ResponseWriter, response any, err error) {
 
 func chooseHTTPStatus(err error) int {
 	switch {
+	case errors.Is(err, control.ErrNotArchived): // Unlike 503, it makes no client try the other nodes.
+		return http.StatusGatewayTimeout
 	case errors.Is(err, errInvalid):
 		return http.StatusBadRequest
 	case errors.Is(err, control.ErrForbidden):

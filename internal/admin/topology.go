@@ -100,7 +100,9 @@ func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest
 }
 
 func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (adminapi.Change, error) {
-	return s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, removed health.Targets) error {
+	removesNode := false
+	change, err := s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, removed health.Targets) error {
+		removesNode = len(removed.Nodes) > 0
 		online := health.Targets{Nodes: maps.Clone(removed.Nodes), Drives: maps.Clone(removed.Drives)}
 		maps.DeleteFunc(online.Nodes, func(_ uint32, node *clusterpb.Node) bool { return node.Down })
 		maps.DeleteFunc(online.Drives, func(driveID uint64, _ *clusterpb.Drive) bool { return !current.IsDriveOnline(driveID) })
@@ -112,6 +114,10 @@ func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (a
 		}
 		return errSelfRemoval
 	})
+	if removesNode {
+		err = s.confirmWithdrawal(ctx, err)
+	}
+	return change, err
 }
 
 func (s *Service) declareSiteLost(ctx context.Context, request adminapi.SiteLostRequest) (adminapi.Change, error) {
@@ -126,9 +132,10 @@ func (s *Service) declareSiteLost(ctx context.Context, request adminapi.SiteLost
 		}
 		return resolved, err
 	}
-	return s.changeTargets(ctx, resolveDownNodes, func(current *health.Snapshot, removed health.Targets) error {
+	change, err := s.changeTargets(ctx, resolveDownNodes, func(current *health.Snapshot, removed health.Targets) error {
 		return markRemoved(current, removed, request.AcceptDataLoss)
 	})
+	return change, s.confirmWithdrawal(ctx, err)
 }
 
 func markRemoved(current *health.Snapshot, removed health.Targets, acceptDataLoss bool) error {

@@ -12,6 +12,15 @@ const MaxRecoveryPointAge = 10 * time.Second
 // RecoveryAdvance is what a recovery of control adds to each counter. It exceeds what the lost commands can have used.
 const RecoveryAdvance = 1 << 24
 
+// RecoveryFenceAdvance is what a recovery of control adds to a group's generation to fence it. It exceeds the generations
+// that no known map has, and is below those of the recovered map.
+const RecoveryFenceAdvance = RecoveryAdvance / 4
+
+// IsRecoveryFence reports whether fence was set by a recovery that has not replaced the map with the group's generation.
+func IsRecoveryFence(generation, fence uint64) bool {
+	return fence > generation+RecoveryFenceAdvance/2 && !IsSeparatedByRecovery(generation, fence)
+}
+
 // ErrSupersededControl reports state of a control group that a metadata recovery has replaced.
 var ErrSupersededControl = errors.New("control runs on index directories from before a metadata recovery")
 
@@ -49,3 +58,9 @@ func (m *Map) GetFencedIncarnation() uint64 {
 	}
 	return 0
 }
+
+// RootOwner owns the root key, and the buckets whose owner a metadata recovery has lost.
+const RootOwner = "root"
+
+// FormatRestoredBucketName returns the name under which a metadata recovery restores a bucket that control lacks.
+func FormatRestoredBucketName(bucketID uint64) string { return fmt.Sprint("recovered-", bucketID) }

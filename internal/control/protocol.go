@@ -44,6 +44,7 @@ var (
 	ExecuteMethod           = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute", rpc.AnyNode)
 	ListExtentsMethod       = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes|rpc.IndexNodes)
 	GetStatusMethod         = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
+	ConfirmArchiveMethod    = rpc.NewMethod[controlpb.StatusRequest, rpc.Empty](540, "control.ConfirmArchive", rpc.AnyNode)
 	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )
 
@@ -61,6 +62,9 @@ var (
 	// ErrOutdated reports a control group whose stores are older than the rest of the cluster.
 	ErrOutdated = rpc.NewError(530, "control runs on index directories from before a recovery, or on restored copies; "+
 		"mount the current ones, or empty them all and run 'tristore admin recover'")
+	// ErrNotArchived reports committed changes that the recovery extents lack.
+	ErrNotArchived = rpc.NewError(540, "the change is in effect, but it is not in the recovery points, so a metadata recovery would undo it; "+
+		"it is final once health no longer shows RECOVERY_POINT_OLD")
 
 	// ErrNotLeader reports a request that reached a server other than the leader.
 	ErrNotLeader = rpc.NewError(500, "not the control leader")

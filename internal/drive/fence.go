@@ -179,9 +179,11 @@ func (d *drive) persistFences() error {
 func (s *Service) ListUnmappedFences() map[uint32]uint64 {
 	clusterMap := s.config.Source.Map()
 	generations := map[uint32]uint64{}
-	for driveID := range clusterMap.Drives {
-		d, err := s.findDrive(driveID)
-		if err != nil {
+	s.mutex.RLock()
+	drives := maps.Clone(s.drives)
+	s.mutex.RUnlock()
+	for driveID, d := range drives {
+		if clusterMap.Drives[driveID] == nil {
 			continue
 		}
 		d.mutex.Lock()
@@ -193,4 +195,14 @@ func (s *Service) ListUnmappedFences() map[uint32]uint64 {
 		d.mutex.Unlock()
 	}
 	return generations
+}
+
+// HasRecoveryFence reports whether an open drive refuses appends because of a recovery that has not replaced control.
+func (s *Service) HasRecoveryFence() bool {
+	for groupID, fence := range s.ListUnmappedFences() {
+		if group := s.config.Source.Map().Groups[groupID]; group != nil && cluster.IsRecoveryFence(group.Generation, fence) {
+			return true
+		}
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -23,6 +24,10 @@ var (
 	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes)
 )
 
+// probeTimeout is the time after which a node lists its drives without one whose superblock it is still reading.
+// It is below the timeout of the callers, who would otherwise miss all drives of the node.
+const probeTimeout = 15 * time.Second
+
 // recoveryAccess lists shard files and reads those of recovery extents. It uses the directories directly,
 // because drives open only after control has a leader. It never writes.
 type recoveryAccess struct {
@@ -31,6 +36,8 @@ type recoveryAccess struct {
 	listedDrives sync.Map
 	// probes has the directory indexes as keys, so that a hung drive blocks one thread.
 	probes singleflight.Group
+	// probeStartTimes maps the index of each directory with a running probe to the time.Time of its start.
+	probeStartTimes sync.Map
 }
 
 // ServeRecoveryAccess registers the methods that a metadata recovery needs.
@@ -47,6 +54,41 @@ func checkRecoveryExtent(extentID uint64) error {
 	return nil
 }
 
+// startProbe reads the superblock of a directory, or joins the read in progress.
+func (a *recoveryAccess) startProbe(index int) <-chan singleflight.Result {
+	return a.probes.DoChan(strconv.Itoa(index), func() (any, error) {
+		a.probeStartTimes.Store(index, time.Now())
+		defer a.probeStartTimes.Delete(index)
+		loaded, _, err := loadSuperblock(a.directories[index])
+		if err == nil {
+			a.listedDrives.Store(loaded.driveID, a.directories[index])
+		}
+		return nil, err
+	})
+}
+
+// listResponsiveDirectories omits the directories whose probes have lasted probeTimeout.
+func (a *recoveryAccess) listResponsiveDirectories(ctx context.Context) []drivefs.FS {
+	responsive := make([]drivefs.FS, len(a.directories))
+	var waiters sync.WaitGroup
+	for index, filesystem := range a.directories {
+		timeout := probeTimeout
+		if startTime, isRunning := a.probeStartTimes.Load(index); isRunning {
+			timeout -= time.Since(startTime.(time.Time))
+		}
+		waiters.Go(func() {
+			select {
+			case <-a.startProbe(index):
+				responsive[index] = filesystem
+			case <-time.After(timeout):
+			case <-ctx.Done():
+			}
+		})
+	}
+	waiters.Wait()
+	return slices.DeleteFunc(responsive, func(filesystem drivefs.FS) bool { return filesystem == nil })
+}
+
 // findDirectory returns that of driveID, or nil. It probes the directories concurrently, because another drive may hang.
 func (a *recoveryAccess) findDirectory(ctx context.Context, driveID uint64) drivefs.FS {
 	if filesystem, isListed := a.listedDrives.Load(driveID); isListed {
@@ -55,14 +97,8 @@ func (a *recoveryAccess) findDirectory(ctx context.Context, driveID uint64) driv
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var waiters sync.WaitGroup
-	for index, filesystem := range a.directories {
-		result := a.probes.DoChan(strconv.Itoa(index), func() (any, error) {
-			loaded, _, err := loadSuperblock(filesystem)
-			if err == nil {
-				a.listedDrives.Store(loaded.driveID, filesystem)
-			}
-			return nil, err
-		})
+	for index := range a.directories {
+		result := a.startProbe(index)
 		waiters.Go(func() {
 			select {
 			case <-result:
@@ -82,12 +118,10 @@ func (a *recoveryAccess) findDirectory(ctx context.Context, driveID uint64) driv
 // listInventory omits the drives that fail. The erasure code makes up for them.
 func (a *recoveryAccess) listInventory(ctx context.Context, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
 	inventory := &drivepb.Inventory{}
-	directories := a.directories
-	if request.DriveId != 0 {
-		filesystem := a.findDirectory(ctx, request.DriveId)
-		if filesystem == nil {
-			return inventory, nil
-		}
+	var directories []drivefs.FS
+	if request.DriveId == 0 {
+		directories = a.listResponsiveDirectories(ctx)
+	} else if filesystem := a.findDirectory(ctx, request.DriveId); filesystem != nil {
 		directories = []drivefs.FS{filesystem}
 	}
 	for _, filesystem := range directories {

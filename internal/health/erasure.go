@@ -105,6 +105,9 @@ func (s *Snapshot) DescribeErasure() adminapi.Erasure {
 			erasure.Removed = append(erasure.Removed, adminapi.ErasureLocation{Kind: "index_store", Name: node.Name, Detail: stateRemoved})
 		}
 	}
+	if s.Header.CompletedErasureMs >= deletedBeforeMs { // The reports that proved it do not survive a restart.
+		erasure.Remaining = erasure.Remaining[:0]
+	}
 	slices.SortFunc(erasure.Remaining, compareErasureLocations)
 	slices.SortFunc(erasure.Removed, compareErasureLocations)
 	return erasure

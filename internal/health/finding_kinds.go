@@ -87,6 +87,8 @@ var (
 		"Start the nodes. If they will not return, run 'tristore admin remove' on them. Reads, writes and repair continue meanwhile.")
 	clockWrong = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s",
 		"Synchronize their clocks, and restart no site until then. If all clocks are right and the cluster time is wrong, restart the nodes of one site.")
+	recoveryUnfinished = defineKind("RECOVERY_UNFINISHED", critical, "a metadata recovery has not finished, so PUTs or deletions of buckets fail",
+		"Wait for 'tristore admin recover --confirm', or repeat it.")
 	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",
 		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")
 	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",

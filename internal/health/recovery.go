@@ -41,7 +41,9 @@ func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 
 func (s *Snapshot) addRecoveryFindings(findings *findingList) {
 	findings.addIf(!s.Supports(release.MetadataRecovery), recoveryPointOld, "cluster version %d writes no recovery point", s.ClusterVersion())
+	findings.addIf(s.Header.HasUnreconciledBuckets, recoveryUnfinished, "the buckets are not reconciled")
 	for _, node := range s.listSortedNodes() {
+		findings.addIf(!node.Down && s.heartbeats[node.Id].GetHasRecoveryFence(), recoveryUnfinished, "%s: its drives are fenced", node.Name)
 		lag := s.getRecoveryLag(node)
 		findings.addIf(lag > cluster.MaxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
 	}

@@ -242,6 +242,7 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 func (n *Node) buildReport() controlclient.Report {
 	report := controlclient.Report{Contradiction: n.findContradiction(), ErasureReports: n.erasureReports.List(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
 	if n.driveService != nil {
+		report.HasRecoveryFence = n.driveService.HasRecoveryFence()
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports
 		} else if stored := n.storedDrives.Load(); stored != nil && n.Control.Refusal() != nil {

@@ -38,7 +38,7 @@ const (
 )
 
 // RootOwner is the owner of the root key.
-const RootOwner = "root"
+const RootOwner = cluster.RootOwner
 
 // Each consumer's share of the node's memory limit is one part in this many.
 const (

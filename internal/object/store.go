@@ -9,6 +9,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,12 +105,34 @@ func (s *Store) DeleteBucket(ctx context.Context, bucketID uint64) error {
 func (s *Store) DeleteBucketIf(ctx context.Context, bucketID uint64, checkConfiguration func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*stepTimeout)
 	defer cancel()
+	incarnation, err := s.readReconciledIncarnation(ctx)
+	if err != nil {
+		return err
+	}
 	released, err := s.config.Index.DeleteBucketIf(ctx, bucketID, checkConfiguration)
 	if err != nil {
 		return translateError(err)
 	}
 	s.reportGarbage(released)
+	if current, err := s.readReconciledIncarnation(ctx); err != nil || current != incarnation {
+		return cmp.Or(err, errUnreconciledBuckets)
+	}
 	return s.config.Buckets.MarkBucketDeleted(ctx, bucketID)
+}
+
+// errUnreconciledBuckets refuses a deletion that could overlap index.Client.ReconcileBucket, which can reopen the bucket.
+var errUnreconciledBuckets = fmt.Errorf("%w: a metadata recovery is reconciling the buckets", flow.ErrRangeUnavailable)
+
+// readReconciledIncarnation returns the incarnation of the last metadata recovery, or errUnreconciledBuckets.
+func (s *Store) readReconciledIncarnation(ctx context.Context) (uint64, error) {
+	clusterMap, err := s.config.Source.RefreshMap(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if clusterMap.Header.HasUnreconciledBuckets {
+		return 0, errUnreconciledBuckets
+	}
+	return clusterMap.Header.RecoveryIncarnation, nil
 }
 
 // callIndex runs one index operation on a bucket under the step timeout and translates its error.

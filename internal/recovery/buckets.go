@@ -3,40 +3,78 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
 )
 
-// reconcileBuckets makes control and all ranges agree on which of control's buckets exist. It returns the IDs of
-// the other buckets that have objects.
-func (c *Client) reconcileBuckets(ctx context.Context) (lostBucketIDs []uint64, err error) {
+// RestoredBucket is a bucket that control lacked or had deleted, although the recovered index has its objects.
+type RestoredBucket struct {
+	Name  string `json:"name"`
+	Owner string `json:"owner"`
+	// FormerName is empty if control had no record of the bucket.
+	FormerName string `json:"former_name,omitempty"`
+}
+
+// reconcileBuckets makes control and all ranges agree on which buckets exist, and adds those that control lacked to report.
+// It restores them, because no request and no erasure would reach their rows, which may be the only copy of acknowledged writes.
+func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 	indexedIDs, err := c.index.ListBucketIDs(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("list the buckets of the index: %w", err)
+		return fmt.Errorf("list the buckets of the index: %w", err)
 	}
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, bucket := range clusterMap.Buckets {
-		if bucket.State == clusterpb.Bucket_DELETED || !clusterMap.Supports(release.Release040) {
+	isActive := func(bucketID uint64) bool {
+		return clusterMap.Buckets[bucketID] != nil && clusterMap.Buckets[bucketID].State != clusterpb.Bucket_DELETED
+	}
+	lostIDs := slices.DeleteFunc(indexedIDs, isActive)
+	if !clusterMap.Supports(release.Release040) {
+		report.LostBucketCount = len(lostIDs)
+		return nil
+	}
+	for _, bucketID := range lostIDs {
+		if err := c.control.RestoreBucket(ctx, bucketID); err != nil {
+			return fmt.Errorf("restore bucket %d: %w", bucketID, err)
+		}
+	}
+	clusterMap = c.control.Map()
+	for _, bucketID := range slices.Sorted(maps.Keys(clusterMap.Buckets)) {
+		if !isActive(bucketID) {
 			continue
 		}
-		exists, err := c.index.ReconcileBucket(ctx, bucket.Id)
+		bucket, exists := clusterMap.Buckets[bucketID], true
+		// Otherwise an earlier run has reconciled it, and gateways may be deleting it.
+		if clusterMap.Header.HasUnreconciledBuckets || slices.Contains(lostIDs, bucketID) {
+			exists, err = c.index.ReconcileBucket(ctx, bucketID)
+		}
 		if err == nil && !exists {
-			err = c.control.MarkBucketDeleted(ctx, bucket.Id)
+			err = c.control.MarkBucketDeleted(ctx, bucketID)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("reconcile bucket %q: %w", bucket.Name, err)
+			return fmt.Errorf("reconcile bucket %q: %w", bucket.Name, err)
+		}
+		if exists && bucket.Name == cluster.FormatRestoredBucketName(bucketID) {
+			report.RestoredBuckets = append(report.RestoredBuckets, RestoredBucket{Name: bucket.Name, Owner: bucket.Owner, FormerName: bucket.FormerName})
+			report.LostBucketCount++
 		}
 	}
-	return slices.DeleteFunc(indexedIDs, func(bucketID uint64) bool {
-		bucket := clusterMap.Buckets[bucketID]
-		return bucket != nil && bucket.State != clusterpb.Bucket_DELETED
-	}), nil
+	return nil
+}
+
+// finishReconciliation permits the deletion of buckets and the release, unless a recovery after incarnation has begun.
+func (c *Client) finishReconciliation(ctx context.Context, incarnation uint64) error {
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		if header.RecoveryIncarnation == incarnation {
+			header.HasUnreconciledBuckets = false
+		}
+	})
 }
 
 // reconfigureBuckets makes the ranges of a recovered cluster enforce the versioning states and lifecycle rules

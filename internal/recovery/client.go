@@ -258,7 +258,7 @@ func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 	surveyed, lost, err := c.surveyLostSpans(ctx, declaration{}, backup.IndexStore, nil)
 	recorded := clusterMap.Header.CloneVT()
 	addRecoveredSpans(recorded, surveyed.assignNewestDescriptors())
-	if err != nil || len(lost) > 0 || !recorded.EqualVT(clusterMap.Header) {
+	if err != nil || len(lost) > 0 || clusterMap.Header.HasUnreconciledBuckets || !recorded.EqualVT(clusterMap.Header) {
 		return false, errors.Join(errors.New("the recovery has not finished; wait for 'tristore admin recover --confirm', or repeat it"), err)
 	}
 	return true, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {

@@ -25,7 +25,7 @@ func (u *undeletion) listSourceBuckets(ctx context.Context, clusterMap *cluster.
 	maps.Copy(buckets, clusterMap.Buckets)
 	for _, id := range slices.Sorted(maps.Keys(buckets)) {
 		switch bucket := buckets[id]; {
-		case bucket.Name != u.bucket.Name:
+		case bucket.Name != u.bucket.Name && bucket.FormerName != u.bucket.Name:
 		case bucket.Owner != u.bucket.Owner:
 			u.reportProgress("ignoring a deleted bucket %q of owner %q, because the present one belongs to %q", bucket.Name, bucket.Owner, u.bucket.Owner)
 		default:

@@ -19,11 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-const (
-	// fenceAdvance exceeds the generations that no known map has, and is below those of the recovered map.
-	fenceAdvance        = cluster.RecoveryAdvance / 4
-	maxConcurrentFences = 256
-)
+const maxConcurrentFences = 256
 
 // readNewestMap returns the newest among archived and the cached maps of the running nodes.
 func (c *Client) readNewestMap(ctx context.Context, archived *cluster.Map, running surveys) (*cluster.Map, error) {
@@ -77,7 +73,7 @@ func (c *Client) fenceGroup(ctx context.Context, clusterMap *cluster.Map, group 
 		extent.RunForSlots(pending, func(slot int) {
 			callContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
-			slotErrors[slot] = c.drives.FenceGroup(callContext, drive.LocateDrive(clusterMap, group.DriveIds[slot]), group.Id, group.Generation+fenceAdvance)
+			slotErrors[slot] = c.drives.FenceGroup(callContext, drive.LocateDrive(clusterMap, group.DriveIds[slot]), group.Id, group.Generation+cluster.RecoveryFenceAdvance)
 		})
 		var firstErr error
 		for slot := range pending.All() {

@@ -25,7 +25,8 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 	err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: c.control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
 		if row.State == clusterpb.Extent_QUARANTINED && !cluster.IsRecoveryExtent(row.Id) {
 			updates.Go(func() error {
-				if c.areFilesDeleted(ctx, row) {
+				hasQuarantineEnded := c.control.Now().UnixMilli() >= row.QuarantinedMs+c.control.Map().Settings().QuarantinePeriodMs
+				if hasQuarantineEnded && c.areFilesDeleted(ctx, row) {
 					return nil
 				}
 				return maintenance.UndoQuarantine(ctx, c.control, row)
@@ -41,7 +42,7 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 // the deletion keeps its file. The drives may still be opening, so it waits for an answer.
 func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) bool {
 	clusterMap := c.control.Map()
-	if row.BlockCount == 0 || c.control.Now().UnixMilli() < row.QuarantinedMs+clusterMap.Settings().QuarantinePeriodMs {
+	if row.BlockCount == 0 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -60,12 +61,20 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 				absent = absent.With(slot)
 			}
 		})
-		if !present.IsEmpty() {
-			return !geometry.IsDecodable(geometry.Slots().Subtract(absent))
-		}
-		isDeleted := !absent.IsEmpty() && !geometry.IsDecodable(geometry.Slots().Subtract(absent).Subtract(row.MissingSlots()))
-		if isDeleted || !timing.Sleep(ctx, pollInterval) {
+		if isDeleted := provesDeletion(row, present, absent); isDeleted || !present.IsEmpty() || !timing.Sleep(ctx, pollInterval) {
 			return isDeleted
 		}
 	}
+}
+
+// provesDeletion reports whether the extent of row is undecodable without the slots in absent, whose drives lack its file.
+// A missing slot counts as a holder while present is not empty, because its former drive may have the file.
+func provesDeletion(row *clusterpb.Extent, present, absent erasure.SlotSet) bool {
+	geometry := erasure.Geometry(row.Geometry)
+	absent = absent.Intersect(geometry.Slots()).Subtract(row.MissingSlots())
+	holders := geometry.Slots().Subtract(absent)
+	if present.IsEmpty() {
+		holders = holders.Subtract(row.MissingSlots())
+	}
+	return !absent.IsEmpty() && !geometry.IsDecodable(holders)
 }

@@ -53,15 +53,22 @@ type Report struct {
 	IsHeld bool `json:"held"`
 	// IndexPoint is the recovery point of the index in that recovery, or zero.
 	IndexPoint time.Time `json:"index_point,omitzero"`
-	// LostBucketCount counts the buckets that control lacks, although the index has their objects.
+	// LostBucketCount counts the buckets that control lacked, although the index has their objects.
 	LostBucketCount int `json:"lost_bucket_count,omitempty"`
+	// RestoredBuckets lists them, from cluster version 5.
+	RestoredBuckets []RestoredBucket `json:"restored_buckets,omitempty"`
+	// DanglingKeys lists all keys with a version or a part whose data is deleted.
+	DanglingKeys []DanglingKey `json:"dangling_keys,omitempty"`
+	// UncheckedGroupCount counts the placement groups whose keys it may omit, because most of their drives do not answer.
+	UncheckedGroupCount int `json:"unchecked_group_count,omitempty"`
 	// ReopenedGroupCount counts the placement groups that an unfinished recovery of control had left fenced.
 	ReopenedGroupCount int `json:"reopened_group_count,omitempty"`
 }
 
 // IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
+// Dangling keys show that the log lacks changes for longer than a quarantine.
 func (r Report) IsLogIncomplete() bool {
-	return slices.ContainsFunc([]*Result{r.Control, r.Index}, func(result *Result) bool {
+	return len(r.DanglingKeys) > 0 || slices.ContainsFunc([]*Result{r.Control, r.Index}, func(result *Result) bool {
 		return result != nil && len(result.Gaps)+len(result.UndecodableStripes) > 0
 	})
 }
@@ -131,12 +138,18 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err := c.checkGateways(ctx, declared, fenceVersion); err != nil {
 		return report, err
 	}
-	lostBucketIDs, err := c.reconcileBuckets(ctx)
-	if err != nil {
+	if err := c.reconcileBuckets(ctx, &report); err != nil {
 		return report, err
 	}
-	report.LostBucketCount = len(lostBucketIDs)
 	if err := c.reconfigureBuckets(ctx); err != nil {
+		return report, err
+	}
+	if err := c.finishReconciliation(ctx, clusterMap.Header.RecoveryIncarnation); err != nil {
+		return report, err
+	}
+	// The audit precedes the checkpoints, which a full cluster cannot write until it is released.
+	const auditStep = "the cluster serves again; searching the index for objects whose data is deleted"
+	if err := c.runStep(func() string { return auditStep }, func() error { return c.reportDanglingKeys(ctx, &report) }); err != nil {
 		return report, err
 	}
 	const lastStep = "the cluster serves again; waiting for the first checkpoints of the recovered groups"

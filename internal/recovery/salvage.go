@@ -143,7 +143,7 @@ func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*Unin
 	objects := map[format.Owner]*UnindexedObject{}
 	for _, entry := range entries {
 		if objects[entry.Owner] == nil {
-			objects[entry.Owner] = &UnindexedObject{Bucket: cmp.Or(clusterMap.Buckets[entry.BucketID].GetName(), fmt.Sprint(entry.BucketID)), Key: entry.Key}
+			objects[entry.Owner] = &UnindexedObject{Bucket: formatBucket(clusterMap, entry.BucketID), Key: entry.Key}
 		}
 		objects[entry.Owner].Records = append(objects[entry.Owner].Records, entry.Locator)
 		objects[entry.Owner].Bytes += uint64(entry.Locator.Length)
@@ -151,4 +151,9 @@ func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*Unin
 	return slices.SortedFunc(maps.Values(objects), func(a, b *UnindexedObject) int {
 		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
 	})
+}
+
+// formatBucket returns the name of a bucket, or its ID if clusterMap lacks it.
+func formatBucket(clusterMap *cluster.Map, bucketID uint64) string {
+	return cmp.Or(clusterMap.Buckets[bucketID].GetName(), fmt.Sprint(bucketID))
 }

@@ -2,6 +2,7 @@ package correctness
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The deleted rows have 6 MB, and the buffer of unarchived changes holds 4 MiB.
@@ -25,8 +25,53 @@ func TestUndeleteFindsEveryKeyOfABulkDeletion(t *testing.T) {
 }
 
 func TestUndeleteFindsEveryKeyOfABulkDeletionOfLargeRows(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `undelete found \d+ of 100 keys`, IsIntermittent: true})
 	checkBulkUndelete(t, 100, 100)
+}
+
+// Each mutation is small, and writes a row of 60 KB to the log again.
+func TestRewritesOfLargeRowsLeaveNoGapInTheLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 100
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.requireSuccess(http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		client := f.Node(0).Index
+		readEpoch := func() uint64 { return f.Node(0).Control.Map().Header.Epoch }
+		makeKey := func(number int) index.Key { return index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)} }
+		for number := range keyCount {
+			time.Sleep(100 * time.Millisecond)
+			_, err := client.Put(t.Context(), makeKey(number), readEpoch(), &indexpb.Object{VersionId: 1, ContentType: strings.Repeat("x", 60_000)}, index.Conditions{})
+			requireNoError(t, err)
+		}
+		deleteVersion := func(key index.Key, versionID uint64) error {
+			_, _, err := client.DeleteVersion(t.Context(), key, readEpoch(), &indexpb.VersionSelector{HasVersionId: true, VersionId: versionID}, index.Conditions{})
+			return err
+		}
+		overwrite := func(key index.Key) error {
+			_, err := client.Put(t.Context(), key, readEpoch(), &indexpb.Object{VersionId: 2}, index.Conditions{})
+			return err
+		}
+		for _, step := range []struct {
+			name   string
+			change func(index.Key) error
+		}{
+			{"tagging", func(key index.Key) error { return client.SetTags(t.Context(), key, readEpoch(), nil, nil) }},
+			{"overwrite", overwrite},
+			{"promotion", func(key index.Key) error { return deleteVersion(key, 2) }},
+			{"purge", func(key index.Key) error { return deleteVersion(key, 1) }},
+		} {
+			time.Sleep(maxLostWrites)
+			startTime := time.Now()
+			var changes errgroup.Group
+			for number := range keyCount {
+				changes.Go(func() error { return step.change(makeKey(number)) })
+			}
+			requireNoError(t, changes.Wait())
+			if _, err := f.undelete(recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: startTime, IsDryRun: true}); err != nil {
+				t.Errorf("undelete after the %s: %v", step.name, err)
+			}
+		}
+	})
 }
 
 func checkBulkUndelete(t *testing.T, keyCount, concurrency int) {

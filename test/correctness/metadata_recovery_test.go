@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -201,7 +202,7 @@ func TestRecoveryLeavesGroupsThatMayHaveAQuorum(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 4, NodesPerSite: 3, DrivesPerNode: 2})
 		present := f.putObjects(0, "a", 3)
 		time.Sleep(maxLostWrites)
-		if report, err := f.recoverMetadata(); err != nil || report != (recovery.Report{}) {
+		if report, err := f.recoverMetadata(); err != nil || !reflect.DeepEqual(report, recovery.Report{}) {
 			t.Fatalf("a healthy cluster gave %+v and %v, expected no change", report, err)
 		}
 		f.Crash(0, 3, 6)

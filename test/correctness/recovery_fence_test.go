@@ -115,6 +115,7 @@ func TestRecoveryReopensTheGroupsThatAnInterruptedOneHasFenced(t *testing.T) {
 			t.Fatal("the recovery was not interrupted")
 		}
 		mountAgain()
+		f.waitForCriticalFinding("RECOVERY_UNFINISHED")
 		if report, err := f.recoverMetadata(); err != nil || report.IsHeld {
 			t.Fatalf("the second recovery gave %+v and error %v, expected no restoration", report, err)
 		}

@@ -2,8 +2,12 @@ package correctness
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,8 +17,13 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
 	"github.com/tristore/tristore/test/knownissue"
@@ -23,7 +32,6 @@ import (
 // No extent is allocated after the copies, so the data drives do not reveal the rollback.
 func TestRestoredControlWithoutLaterExtentsReissuesNoBucketID(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket ID \d+ was issued twice`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
 		time.Sleep(maxLostWrites)
@@ -41,35 +49,60 @@ func TestRestoredControlWithoutLaterExtentsReissuesNoBucketID(t *testing.T) {
 	})
 }
 
-// The log lacks a deletion for longer than quarantine_period, so the recovered row refers to a deleted extent.
-func TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery left 1 dangling entries without a warning`})
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
-			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "15s",
-		}})
-		keys := f.putObjects(0, "photo", 1)
-		extentID := f.getExtentID(keys[0])
-		time.Sleep(maxLostWrites)
-		f.failRecoveryExtentWrites()
-		f.deleteKeys(keys)
-		f.WaitUntil(func() error {
-			for _, filesystem := range f.listDrives() {
-				for _, file := range filesystem.ListFiles() {
-					if strings.Contains(file.Name, fmt.Sprintf("%016x", extentID)) {
-						return fmt.Errorf("the shard file %s is not deleted", file.Name)
-					}
+// deleteWithFailedLog returns a cluster with the key kept, and with a deleted key whose deletion the log lacks.
+func deleteWithFailedLog(t *testing.T) (f *fixture, kept, deleted []string, checkFilesDeleted func() error) {
+	f = newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
+		"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "15s",
+	}})
+	kept = f.putObjects(1, "kept", 1)
+	deleted = f.putObjects(0, "photo", 1)
+	extentID := f.getExtentID(deleted[0])
+	time.Sleep(maxLostWrites)
+	f.failRecoveryExtentWrites()
+	f.deleteKeys(deleted)
+	return f, kept, deleted, func() error {
+		for _, filesystem := range f.listDrives() {
+			for _, file := range filesystem.ListFiles() {
+				if strings.Contains(file.Name, fmt.Sprintf("%016x", extentID)) {
+					return fmt.Errorf("the shard file %s is not deleted", file.Name)
 				}
 			}
-			return nil
-		})
+		}
+		return nil
+	}
+}
+
+func TestQuarantineLastsUntilTheLogHasTheDeletion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, checkFilesDeleted := deleteWithFailedLog(t)
+		time.Sleep(time.Minute)
+		if checkFilesDeleted() == nil {
+			t.Fatal("an extent was deleted although the recovery point refers to it")
+		}
+		f.failReads()
+		f.WaitUntil(checkFilesDeleted)
+	})
+}
+
+// The log lacks a deletion for longer than quarantine_period, so the recovered row refers to a deleted extent.
+// Only a cluster with a full drive deletes that extent.
+func TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, kept, keys, checkFilesDeleted := deleteWithFailedLog(t)
+		f.setDrivesFull(true)
+		f.WaitUntil(checkFilesDeleted)
 		f.Crash(f.ListNodes()...)
 		f.failReads()
 		report := f.loseAndRecoverMetadata(f.ListNodes()...)
 		if result := f.readObjects(0, keys); result.ErrorCount > 0 && !report.IsLogIncomplete() {
 			t.Errorf("the recovery left %d dangling entries without a warning: %s", result.ErrorCount, result.FirstError)
 		}
+		if expected := []recovery.DanglingKey{{Bucket: testcluster.Bucket, Key: keys[0]}}; !slices.Equal(report.DanglingKeys, expected) {
+			t.Errorf("the recovery reported the dangling keys %v, expected %v", report.DanglingKeys, expected)
+		}
+		f.requireIntactObjects(0, kept)
 	})
 }
 
@@ -85,9 +118,33 @@ func (f *fixture) failRecoveryExtentWrites() {
 	}
 }
 
+func TestRevocationTakesEffectAndFailsUntilItIsArchived(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		key, err := callAdmin(f, 0, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Unrestricted: true})
+		requireNoError(t, err)
+		revokeKey := func() error {
+			_, err := callAdmin(f, 0, adminapi.RevokeKey, adminapi.KeyRequest{ID: key.ID})
+			return err
+		}
+		f.failRecoveryExtentWrites()
+		for attempt := range 2 {
+			if err := revokeKey(); err == nil || !strings.Contains(err.Error(), "the change is in effect") || f.Node(0).Control.Map().IsKeyActive(key.ID) {
+				t.Fatalf("attempt %d gave error %v, expected a revoked key and an error that says so", attempt, err)
+			}
+		}
+		f.failReads()
+		f.WaitUntil(revokeKey)
+		f.loseAndRecoverMetadata(f.ListNodes()...)
+		if f.Node(0).Control.Map().IsKeyActive(key.ID) {
+			t.Error("the recovery undid an acknowledged revocation")
+		}
+	})
+}
+
 func TestRecoveryKeepsARevocationThatWasAcknowledgedWhileTheLogStalled(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery undid an acknowledged revocation`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		key, err := callAdmin(f, 0, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Unrestricted: true})
@@ -104,9 +161,9 @@ func TestRecoveryKeepsARevocationThatWasAcknowledgedWhileTheLogStalled(t *testin
 	})
 }
 
+// The objects of the bucket were acknowledged and never deleted, so the recovery must make them readable and deletable.
 func TestErasureCoversTheRowsOfABucketThatARecoveryLost(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `after a complete erasure, the key of the lost bucket remains`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
 		const gatewayIndex = 9
@@ -125,7 +182,14 @@ func TestErasureCoversTheRowsOfABucketThatARecoveryLost(t *testing.T) {
 		f.crashAndRestore(copies)
 		f.Start(f.ListNodes()...)
 		time.Sleep(maxLostWrites)
-		f.acceptDataLoss(voters...)
+		report := f.acceptDataLoss(voters...)
+		if expected := []recovery.RestoredBucket{{Name: fmt.Sprint("recovered-", lostBucket.Id), Owner: node.RootOwner}}; !slices.Equal(report.RestoredBuckets, expected) {
+			t.Fatalf("the recovery restored the buckets %v, expected %v", report.RestoredBuckets, expected)
+		}
+		f.WaitUntilReady()
+		f.requireIntactObjects(gatewayIndex, keys)
+		_, err = f.Node(gatewayIndex).Index.Delete(t.Context(), index.Key{BucketID: lostBucket.Id, Name: keys[0]}, f.Node(0).Control.Map().Header.Epoch, index.Conditions{})
+		requireNoError(t, err)
 		client := f.NewRecoveryClient()
 		defer client.Close()
 		_, err = client.ReleaseHold(t.Context())
@@ -144,6 +208,132 @@ func TestErasureCoversTheRowsOfABucketThatARecoveryLost(t *testing.T) {
 		requireNoError(t, err)
 		if len(paths) > 0 {
 			t.Errorf("after a complete erasure, the key of the lost bucket remains in %v", paths)
+		}
+	})
+}
+
+func TestBucketDeletionAndReleaseWaitForTheReconciliation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		time.Sleep(maxLostWrites)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			_, _ = f.Node(0).Control.WaitForMap(ctx, func(m *cluster.Map) bool { return len(m.Header.GetRecoveredSpans()) > 0 })
+		}()
+		if _, err := client.Recover(ctx); err == nil {
+			t.Fatal("the recovery was not interrupted")
+		}
+		f.WaitUntilReady()
+		if _, err := client.ReleaseHold(t.Context()); err == nil {
+			t.Error("the release preceded the reconciliation of the buckets")
+		}
+		if status := f.sendRequest(0, http.MethodDelete, "", "").status; status != http.StatusServiceUnavailable {
+			t.Errorf("DeleteBucket gave status %d, expected 503", status)
+		}
+		f.waitForCriticalFinding("RECOVERY_UNFINISHED")
+		_, err := f.recoverMetadata()
+		requireNoError(t, err)
+		f.requireSuccess(http.MethodDelete, "", "")
+		f.releaseAndConverge()
+	})
+}
+
+// The index loses the deletion of the objects, and control keeps that of their bucket.
+func TestRecoveryRestoresADeletedBucketWhoseObjectsReturn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
+		const gatewayIndex = 9
+		keys := f.putObjects(gatewayIndex, "photo", 1)
+		time.Sleep(maxLostWrites)
+		f.failRecoveryExtentWrites()
+		_, err := f.Node(gatewayIndex).Index.Delete(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[0]}, f.Node(0).Control.Map().Header.Epoch, index.Conditions{})
+		requireNoError(t, err)
+		if status := f.sendRequest(gatewayIndex, http.MethodDelete, "", "").status; status != http.StatusNoContent {
+			t.Fatalf("DeleteBucket gave status %d, expected 204", status)
+		}
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		f.Crash(voters...)
+		f.failReads()
+		report := f.loseAndRecoverMetadata(voters...)
+		expected := []recovery.RestoredBucket{{Name: fmt.Sprint("recovered-", f.BucketID), Owner: node.RootOwner, FormerName: testcluster.Bucket}}
+		if !slices.Equal(report.RestoredBuckets, expected) {
+			t.Fatalf("the recovery restored the buckets %v, expected %v", report.RestoredBuckets, expected)
+		}
+		f.requireIntactObjects(gatewayIndex, keys)
+	})
+}
+
+// The copies assign half of the slots to drives that have since deleted their files.
+func TestAcceptedLossFromBeforeADrainKeepsTheMovedFiles(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: map[string]string{
+			"extent_max_age": "4s", "collection_interval": "2s",
+		}})
+		keys := f.putObjects(0, "photo", 3)
+		extentID := f.getExtentID(keys[0])
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		var formerDrives []*drivefs.Memory
+		for slot := range 6 {
+			formerDrives = append(formerDrives, f.findSlotFilesystem(extentID, slot))
+		}
+		f.drainHalfOfGroup(&clusterpb.Locator{ExtentId: extentID})
+		f.crashAndRestore(copies)
+		for slot, filesystem := range formerDrives {
+			if err := filesystem.Remove(drive.ShardFilePath(extentID, slot)); !errors.Is(err, fs.ErrNotExist) {
+				requireNoError(t, err)
+			}
+		}
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		if report := f.acceptDataLoss(f.ListNodes()...); len(report.DanglingKeys) > 0 {
+			t.Errorf("the recovery reported the dangling keys %v, although their files exist", report.DanglingKeys)
+		}
+		f.waitUntilReadable(keys)
+	})
+}
+
+func TestHungDriveHidesNoOtherDriveFromARecovery(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		hung := node.Faults{Drives: map[string]node.DriveFault{f.Config.Nodes[1].Drives[0]: {SeekTimeMs: 30_000}}}
+		requireNoError(t, f.Node(1).SetFaults(hung))
+		defer func() {
+			requireNoError(t, f.Node(1).SetFaults(node.Faults{}))
+			time.Sleep(30 * time.Second)
+		}()
+		for _, timeout := range []time.Duration{time.Minute, time.Second} { // The second listing does not wait for the drive again.
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			inventory := archive.ListInventory(ctx, f.Node(0).Drives, f.ListNodeIDs(1), f.Node(0).Control.Map().Header.ClusterId, 0, cluster.CatalogExtent)
+			cancel()
+			if len(inventory.DriveIDs) != 1 {
+				t.Fatalf("within %v, %d drives of the node were listed, expected 1", timeout, len(inventory.DriveIDs))
+			}
+		}
+	})
+}
+
+func TestFullClusterKeepsTheExtentsOfItsRecoveryPoint(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full cluster deleted an extent of its recovery point`})
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, checkFilesDeleted := deleteWithFailedLog(t)
+		f.setDrivesFull(true)
+		time.Sleep(time.Minute)
+		if checkFilesDeleted() == nil {
+			t.Error("the full cluster deleted an extent of its recovery point")
 		}
 	})
 }

@@ -8,11 +8,9 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestCompletedErasureStaysCompleteAfterARestart(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the completed erasure is incomplete again`})
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		f.putErasedAndKeptObjects()
 		f.deleteObject(erasedKey)

@@ -608,8 +608,12 @@ type Header struct {
 	// Whatever was deleted before this time is erased, whatever the period.
 	ErasureRequestedMs int64         `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
 	ClockHistory       *ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"` // It needs cluster version 5.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last erasure_requested_ms that was proved complete in this incarnation. It needs cluster version 5.
+	CompletedErasureMs int64 `protobuf:"varint,81,opt,name=completed_erasure_ms,json=completedErasureMs,proto3" json:"completed_erasure_ms,omitempty"`
+	// The recovery of recovery_incarnation has yet to reconcile the buckets. It needs cluster version 5.
+	HasUnreconciledBuckets bool `protobuf:"varint,82,opt,name=has_unreconciled_buckets,json=hasUnreconciledBuckets,proto3" json:"has_unreconciled_buckets,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -801,6 +805,20 @@ func (x *Header) GetClockHistory() *ClockHistory {
 		return x.ClockHistory
 	}
 	return nil
+}
+
+func (x *Header) GetCompletedErasureMs() int64 {
+	if x != nil {
+		return x.CompletedErasureMs
+	}
+	return 0
+}
+
+func (x *Header) GetHasUnreconciledBuckets() bool {
+	if x != nil {
+		return x.HasUnreconciledBuckets
+	}
+	return false
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -2075,8 +2093,10 @@ type Bucket struct {
 	Tags                        []*Tag           `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The lifecycle configuration's x-amz-transition-default-minimum-object-size. Needs release.Release040.
 	TransitionMinimumSize string `protobuf:"bytes,20,opt,name=transition_minimum_size,json=transitionMinimumSize,proto3" json:"transition_minimum_size,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The name under which the bucket was deleted, if a metadata recovery has restored it. Needs release.Release040.
+	FormerName    string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -2196,6 +2216,13 @@ func (x *Bucket) GetTags() []*Tag {
 func (x *Bucket) GetTransitionMinimumSize() string {
 	if x != nil {
 		return x.TransitionMinimumSize
+	}
+	return ""
+}
+
+func (x *Bucket) GetFormerName() string {
+	if x != nil {
+		return x.FormerName
 	}
 	return ""
 }
@@ -3489,7 +3516,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xe3\b\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xcf\t\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3515,7 +3542,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
 	"\x14unarchived_before_ms\x180 \x01(\x03R\x12unarchivedBeforeMs\x120\n" +
 	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12C\n" +
-	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\"g\n" +
+	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x120\n" +
+	"\x14completed_erasure_ms\x18Q \x01(\x03R\x12completedErasureMs\x128\n" +
+	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +
@@ -3654,7 +3683,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xe3\x04\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x84\x05\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3672,7 +3701,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x14configurationVersion\x12B\n" +
 	"\x1dapplied_configuration_version\x18\v \x01(\x04R\x1bappliedConfigurationVersion\x12)\n" +
 	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\x126\n" +
-	"\x17transition_minimum_size\x18\x14 \x01(\tR\x15transitionMinimumSize\" \n" +
+	"\x17transition_minimum_size\x18\x14 \x01(\tR\x15transitionMinimumSize\x12\x1f\n" +
+	"\vformer_name\x18\x15 \x01(\tR\n" +
+	"formerName\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +

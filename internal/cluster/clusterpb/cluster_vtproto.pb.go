@@ -105,6 +105,8 @@ func (m *Header) CloneVT() *Header {
 	r.UnarchivedBeforeMs = m.UnarchivedBeforeMs
 	r.ErasureRequestedMs = m.ErasureRequestedMs
 	r.ClockHistory = m.ClockHistory.CloneVT()
+	r.CompletedErasureMs = m.CompletedErasureMs
+	r.HasUnreconciledBuckets = m.HasUnreconciledBuckets
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -505,6 +507,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.ConfigurationVersion = m.ConfigurationVersion
 	r.AppliedConfigurationVersion = m.AppliedConfigurationVersion
 	r.TransitionMinimumSize = m.TransitionMinimumSize
+	r.FormerName = m.FormerName
 	if rhs := m.CorsXml; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1166,6 +1169,12 @@ func (this *Header) EqualVT(that *Header) bool {
 	if !this.ClockHistory.EqualVT(that.ClockHistory) {
 		return false
 	}
+	if this.CompletedErasureMs != that.CompletedErasureMs {
+		return false
+	}
+	if this.HasUnreconciledBuckets != that.HasUnreconciledBuckets {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1781,6 +1790,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		}
 	}
 	if this.TransitionMinimumSize != that.TransitionMinimumSize {
+		return false
+	}
+	if this.FormerName != that.FormerName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2551,6 +2563,25 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnreconciledBuckets {
+		i--
+		if m.HasUnreconciledBuckets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.CompletedErasureMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedErasureMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ClockHistory != nil {
 		size, err := m.ClockHistory.MarshalToSizedBufferVT(dAtA[:i])
@@ -3899,6 +3930,15 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerName) > 0 {
+		i -= len(m.FormerName)
+		copy(dAtA[i:], m.FormerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerName)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.TransitionMinimumSize) > 0 {
 		i -= len(m.TransitionMinimumSize)
@@ -5249,6 +5289,12 @@ func (m *Header) SizeVT() (n int) {
 		l = m.ClockHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CompletedErasureMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompletedErasureMs))
+	}
+	if m.HasUnreconciledBuckets {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5748,6 +5794,10 @@ func (m *Bucket) SizeVT() (n int) {
 		}
 	}
 	l = len(m.TransitionMinimumSize)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7317,6 +7367,45 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletedErasureMs", wireType)
+			}
+			m.CompletedErasureMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletedErasureMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreconciledBuckets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreconciledBuckets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10577,6 +10666,38 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TransitionMinimumSize = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -61,6 +61,8 @@ type Report struct {
 	MinimumEpoch uint64
 	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
 	RecoveryLagMs int64
+	// HasRecoveryFence is that of controlpb.HeartbeatRequest.
+	HasRecoveryFence bool
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	IndexSpace                   *controlpb.IndexSpace
@@ -239,4 +241,11 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 		return nil, err
 	}
 	return status, c.RequireMapVersion(ctx, status.MapVersion)
+}
+
+// ConfirmArchive returns nil once a metadata recovery would keep every committed change of control, or
+// control.ErrNotArchived after a few seconds. It needs release.Release040.
+func (c *Client) ConfirmArchive(ctx context.Context) error {
+	_, err := callLeader(ctx, c, control.ConfirmArchiveMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
+	return err
 }

@@ -228,7 +228,7 @@ func callLeader[Request, Response rpc.Message](
 
 func isPermanentError(err error) bool {
 	return errors.Is(err, control.ErrInvalidRequest) || errors.Is(err, control.ErrForeignCluster) || errors.Is(err, control.ErrForbidden) ||
-		errors.Is(err, control.ErrOutdated)
+		errors.Is(err, control.ErrOutdated) || errors.Is(err, control.ErrNotArchived)
 }
 
 // recheckWithdrawal fetches the map of sourceID if the local one forbids contact with the leader that sourceID

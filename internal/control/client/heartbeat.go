@@ -111,6 +111,7 @@ func (c *Client) sendHeartbeat() error {
 		request.IndexSpace = report.IndexSpace
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.PartialProgress = report.PartialProgress
+		request.HasRecoveryFence = report.HasRecoveryFence
 		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)

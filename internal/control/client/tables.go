@@ -158,6 +158,12 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 	})
 }
 
+// RestoreBucket makes a bucket that is unknown or deleted active, under cluster.FormatRestoredBucketName. It needs release.Release040.
+func (c *Client) RestoreBucket(ctx context.Context, bucketID uint64) error {
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RestoreBucketId{RestoreBucketId: bucketID}})
+	return err
+}
+
 // SetBucketCORS implements cluster.BucketTable.
 func (c *Client) SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error {
 	_, err := c.ModifyBucket(ctx, bucketID, func(bucket *clusterpb.Bucket) { bucket.CorsXml = slices.Clone(corsXML) })

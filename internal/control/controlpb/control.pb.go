@@ -153,11 +153,14 @@ type Command struct {
 	//	*Command_DeleteExtentId
 	//	*Command_Hints
 	//	*Command_Renew
+	//	*Command_RestoreBucketId
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// With delete_extent_id, the quarantined_ms that the row must have. Zero before cluster version 4.
 	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The random part of the ID of a bucket that change_map creates. Set by the leader, and zero before cluster version 5.
+	BucketIdIncrement uint32 `protobuf:"varint,20,opt,name=bucket_id_increment,json=bucketIdIncrement,proto3" json:"bucket_id_increment,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -288,9 +291,25 @@ func (x *Command) GetRenew() *Renewal {
 	return nil
 }
 
+func (x *Command) GetRestoreBucketId() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RestoreBucketId); ok {
+			return x.RestoreBucketId
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetExpectedQuarantinedMs() int64 {
 	if x != nil {
 		return x.ExpectedQuarantinedMs
+	}
+	return 0
+}
+
+func (x *Command) GetBucketIdIncrement() uint32 {
+	if x != nil {
+		return x.BucketIdIncrement
 	}
 	return 0
 }
@@ -329,6 +348,10 @@ type Command_Renew struct {
 	Renew *Renewal `protobuf:"bytes,11,opt,name=renew,proto3,oneof"`
 }
 
+type Command_RestoreBucketId struct {
+	RestoreBucketId uint64 `protobuf:"varint,21,opt,name=restore_bucket_id,json=restoreBucketId,proto3,oneof"` // A bucket that is unknown or deleted. It needs cluster version 5.
+}
+
 func (*Command_ChangeMap) isCommand_Operation() {}
 
 func (*Command_Allocate) isCommand_Operation() {}
@@ -342,6 +365,8 @@ func (*Command_DeleteExtentId) isCommand_Operation() {}
 func (*Command_Hints) isCommand_Operation() {}
 
 func (*Command_Renew) isCommand_Operation() {}
+
+func (*Command_RestoreBucketId) isCommand_Operation() {}
 
 type Allocation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -980,13 +1005,14 @@ type HeartbeatRequest struct {
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
-	WallClockStepNs int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	BootClockNs     *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
-	Partitioned     bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
-	PartialProgress *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // Of the groups that the node maintains.
-	IndexSpace      *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                // Absent while no store is open, and before release 0.4.0.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	WallClockStepNs  int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`         // From an origin that is fixed for writer_id. Absent before release 0.4.0.
+	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                     // As in cluster.Node.
+	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`       // Of the groups that the node maintains.
+	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
+	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1164,6 +1190,13 @@ func (x *HeartbeatRequest) GetPartialProgress() *PartialProgress {
 		return x.PartialProgress
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetHasRecoveryFence() bool {
+	if x != nil {
+		return x.HasRecoveryFence
+	}
+	return false
 }
 
 func (x *HeartbeatRequest) GetIndexSpace() *IndexSpace {
@@ -1758,7 +1791,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb8\x04\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\x96\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1774,8 +1807,10 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10delete_extent_id\x18\t \x01(\x06H\x00R\x0edeleteExtentId\x12/\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
-	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x126\n" +
-	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMsB\v\n" +
+	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x12,\n" +
+	"\x11restore_bucket_id\x18\x15 \x01(\x04H\x00R\x0frestoreBucketId\x126\n" +
+	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMs\x12.\n" +
+	"\x13bucket_id_increment\x18\x14 \x01(\rR\x11bucketIdIncrementB\v\n" +
 	"\toperation\"\x80\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
@@ -1839,7 +1874,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\x8b\b\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xb9\b\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1866,7 +1901,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12'\n" +
 	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
-	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12=\n" +
+	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +
+	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpaceB\x10\n" +
 	"\x0e_boot_clock_ns\"N\n" +
@@ -2022,6 +2058,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_DeleteExtentId)(nil),
 		(*Command_Hints)(nil),
 		(*Command_Renew)(nil),
+		(*Command_RestoreBucketId)(nil),
 	}
 	file_internal_control_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

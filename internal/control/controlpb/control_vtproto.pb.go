@@ -31,6 +31,7 @@ func (m *Command) CloneVT() *Command {
 	r.NowMs = m.NowMs
 	r.ClusterId = m.ClusterId
 	r.ExpectedQuarantinedMs = m.ExpectedQuarantinedMs
+	r.BucketIdIncrement = m.BucketIdIncrement
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -110,6 +111,15 @@ func (m *Command_Renew) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_Renew)
 	r.Renew = m.Renew.CloneVT()
+	return r
+}
+
+func (m *Command_RestoreBucketId) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RestoreBucketId)(nil)
+	}
+	r := new(Command_RestoreBucketId)
+	r.RestoreBucketId = m.RestoreBucketId
 	return r
 }
 
@@ -353,6 +363,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.WallClockStepNs = m.WallClockStepNs
 	r.Partitioned = m.Partitioned
 	r.PartialProgress = m.PartialProgress.CloneVT()
+	r.HasRecoveryFence = m.HasRecoveryFence
 	r.IndexSpace = m.IndexSpace.CloneVT()
 	if rhs := m.Drives; rhs != nil {
 		tmpContainer := make([]*clusterpb.DriveReport, len(rhs))
@@ -623,6 +634,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.ExpectedQuarantinedMs != that.ExpectedQuarantinedMs {
 		return false
 	}
+	if this.BucketIdIncrement != that.BucketIdIncrement {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -796,6 +810,23 @@ func (this *Command_Renew) EqualVT(thatIface isCommand_Operation) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_RestoreBucketId) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RestoreBucketId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RestoreBucketId != that.RestoreBucketId {
+		return false
 	}
 	return true
 }
@@ -1230,6 +1261,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if p, q := this.BootClockNs, that.BootClockNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.HasRecoveryFence != that.HasRecoveryFence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1581,6 +1615,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.BucketIdIncrement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketIdIncrement))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExpectedQuarantinedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedQuarantinedMs))
 		i--
@@ -1737,6 +1778,20 @@ func (m *Command_Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RestoreBucketId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RestoreBucketId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreBucketId))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa8
 	return len(dAtA) - i, nil
 }
 func (m *Allocation) MarshalVT() (dAtA []byte, err error) {
@@ -2351,6 +2406,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRecoveryFence {
+		i--
+		if m.HasRecoveryFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.BootClockNs != nil {
 		i -= 8
@@ -3103,6 +3170,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ExpectedQuarantinedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedQuarantinedMs))
 	}
+	if m.BucketIdIncrement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BucketIdIncrement))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3186,6 +3256,15 @@ func (m *Command_Renew) SizeVT() (n int) {
 		l = m.Renew.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_RestoreBucketId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreBucketId))
 	return n
 }
 func (m *Allocation) SizeVT() (n int) {
@@ -3496,6 +3575,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.BootClockNs != nil {
 		n += 10
+	}
+	if m.HasRecoveryFence {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4097,6 +4179,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketIdIncrement", wireType)
+			}
+			m.BucketIdIncrement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketIdIncrement |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreBucketId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &Command_RestoreBucketId{RestoreBucketId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6093,6 +6214,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BootClockNs = &v
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecoveryFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecoveryFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

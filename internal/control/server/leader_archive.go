@@ -2,11 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // archiveTimeout bounds the delay of a change of access rights while no placement group accepts writes.
@@ -16,12 +19,25 @@ const archiveTimeout = 2 * time.Second
 // recovery does not undo it. The change has taken effect also if that fails.
 func (l *leader) archiveAccessChange(ctx context.Context, change *clusterpb.MapUpdate) {
 	isRemoved := func(node *clusterpb.Node) bool { return node.State == clusterpb.Node_REMOVED }
-	if l.config.FlushGroupLog == nil || len(change.GetAccessKeys()) == 0 && !slices.ContainsFunc(change.GetNodes(), isRemoved) {
+	if len(change.GetAccessKeys()) == 0 && !slices.ContainsFunc(change.GetNodes(), isRemoved) {
 		return
+	}
+	if _, err := l.confirmArchive(ctx, nil); err != nil {
+		l.logger.Warn("a change of access rights is not in the recovery extents yet", "error", err)
+	}
+}
+
+// confirmArchive returns nil once a metadata recovery would keep every committed change, and otherwise
+// control.ErrNotArchived after archiveTimeout.
+func (l *leader) confirmArchive(ctx context.Context, _ *controlpb.StatusRequest) (*rpc.Empty, error) {
+	if l.config.FlushGroupLog == nil {
+		return &rpc.Empty{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	if err := l.config.FlushGroupLog(ctx, l.host, control.GroupID); err != nil {
-		l.logger.Warn("a change of access rights is not in the recovery extents yet", "error", err)
+	err := l.config.FlushGroupLog(ctx, l.host, control.GroupID)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = control.ErrNotArchived
 	}
+	return &rpc.Empty{}, err
 }

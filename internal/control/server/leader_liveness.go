@@ -104,6 +104,18 @@ func (l *liveness) computeSilence(receivedAt, now time.Time) time.Duration {
 	return min(now.Sub(receivedAt), listeningTime)
 }
 
+// findRecoveryLag returns the highest recovery lag in the heartbeats of the last cluster.MaxRecoveryPointAge.
+func (l *liveness) findRecoveryLag() (lag time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range l.nodes {
+		if reported := cluster.Duration(record.heartbeat.RecoveryLagMs); reported > lag && time.Since(record.receivedAt) < cluster.MaxRecoveryPointAge {
+			lag = reported
+		}
+	}
+	return lag
+}
+
 func (l *liveness) isWriterDead(writerID uint64, lease time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -57,6 +57,10 @@ func (c *sequenceCheck) waitUntilPassed(ctx context.Context) error {
 }
 
 func issuesID(command *controlpb.Command) bool {
+	return command.GetAllocate() != nil || createsBucket(command)
+}
+
+func createsBucket(command *controlpb.Command) bool {
 	isNew := func(bucket *clusterpb.Bucket) bool { return bucket.Id == 0 }
-	return command.GetAllocate() != nil || slices.ContainsFunc(command.GetChangeMap().GetBuckets(), isNew)
+	return slices.ContainsFunc(command.GetChangeMap().GetBuckets(), isNew)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -11,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -53,6 +55,7 @@ func (s *Server) registerHandlers() {
 	handleOnLeader(s, control.ListExtentsMethod, (*leader).listExtents)
 	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).serveDeletionState)
 	handleOnLeader(s, control.GetStatusMethod, (*leader).getStatus)
+	handleOnLeader(s, control.ConfirmArchiveMethod, (*leader).confirmArchive)
 }
 
 func (s *Server) unregisterHandlers() {
@@ -63,6 +66,7 @@ func (s *Server) unregisterHandlers() {
 	control.ListExtentsMethod.Unregister(s.transport)
 	control.ReadDeletionStateMethod.Unregister(s.transport)
 	control.GetStatusMethod.Unregister(s.transport)
+	control.ConfirmArchiveMethod.Unregister(s.transport)
 }
 
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
@@ -175,6 +179,10 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 		if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
 			return nil, err
 		}
+	}
+	command.BucketIdIncrement = 0
+	if createsBucket(command) && l.getMap().Supports(release.Release040) {
+		command.BucketIdIncrement = 1 + rand.Uint32N(state.MaxBucketIDIncrement)
 	}
 	allocation := command.GetAllocate()
 	if allocation != nil {

@@ -179,7 +179,7 @@ func (m *Machine) Execute(writer Writer, command *controlpb.Command) (*controlpb
 func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (result *controlpb.Result, err error) {
 	switch operation := command.Operation.(type) {
 	case *controlpb.Command_ChangeMap:
-		result, err = m.changeMap(writer, operation.ChangeMap, command.NowMs)
+		result, err = m.changeMap(writer, operation.ChangeMap, command.NowMs, command.BucketIdIncrement)
 	case *controlpb.Command_Allocate:
 		result, err = m.allocateExtents(writer, operation.Allocate, command.NowMs)
 	case *controlpb.Command_Seal:
@@ -192,6 +192,8 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 		result, err = m.deleteExtent(writer, operation.DeleteExtentId, command.ExpectedQuarantinedMs)
 	case *controlpb.Command_Hints:
 		result, err = &controlpb.Result{}, m.applyHints(writer, operation.Hints)
+	case *controlpb.Command_RestoreBucketId:
+		result, err = m.restoreBucket(writer, operation.RestoreBucketId, command.NowMs)
 	default:
 		result = reject(controlpb.Result_INVALID, "the command has no operation")
 	}

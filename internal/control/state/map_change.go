@@ -26,7 +26,7 @@ type entity[Key comparable] interface {
 }
 
 // changeMap replaces the entities of change if each is still at the version that it carries.
-func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs int64) (*controlpb.Result, error) {
+func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs int64, bucketIDIncrement uint32) (*controlpb.Result, error) {
 	current := m.workingMap
 	rejection := cmp.Or(
 		checkVersions("node", current.Nodes, change.Nodes),
@@ -50,6 +50,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 	for _, bucket := range change.Buckets {
 		if bucket.Id == 0 {
 			bucket.CreatedMs = nowMs
+			m.skipBucketIDs(nowMs, bucketIDIncrement)
 			result.CreatedBucketId = m.counters.LastBucketId + 1
 		}
 	}

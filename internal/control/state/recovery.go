@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -135,7 +136,28 @@ func (m *Machine) restoreLostExtents(writer Writer, recovery Recovery, epoch uin
 func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string) {
 	header.RecoveryIncarnation = incarnation
 	header.RecoveryHold = hold
+	header.HasUnreconciledBuckets = release.Version(header.ClusterVersion) >= release.Release040
+	header.CompletedErasureMs = 0
 	header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, hold)
 	header.CollectableEpoch = header.Epoch
 	header.Epoch++
+}
+
+// restoreBucket makes a bucket that is unknown or deleted active, so that its objects can be read and deleted.
+// MaxBucketCount does not apply, because a recovery must be able to finish.
+func (m *Machine) restoreBucket(writer Writer, bucketID uint64, nowMs int64) (*controlpb.Result, error) {
+	name, bucket := cluster.FormatRestoredBucketName(bucketID), m.workingMap.Buckets[bucketID].CloneVT()
+	switch {
+	case bucketID == 0:
+		return reject(controlpb.Result_INVALID, "the bucket to restore has ID 0"), nil
+	case bucket != nil && bucket.State != clusterpb.Bucket_DELETED:
+		return &controlpb.Result{}, nil
+	case m.workingMap.FindBucket(name) != nil:
+		return reject(controlpb.Result_BUCKET_EXISTS, "bucket %q", name), nil
+	case bucket == nil:
+		bucket = &clusterpb.Bucket{Id: bucketID, Owner: cluster.RootOwner, CreatedMs: nowMs}
+	}
+	bucket.Name, bucket.FormerName, bucket.State = name, cmp.Or(bucket.FormerName, bucket.Name), clusterpb.Bucket_ACTIVE
+	m.counters.LastBucketId = max(m.counters.LastBucketId, bucketID)
+	return &controlpb.Result{}, m.storeMapChange(writer, &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
 }

@@ -4,77 +4,125 @@ import (
 	"context"
 	"time"
 
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
 )
 
 const (
-	// bufferBytesPerDeletion derives the limit of a store's deletions in progress from the size of the log's buffer.
-	// That buffer also takes the deletions of the other stores of the cell.
-	bufferBytesPerDeletion = 32 << 10
-	maxDeletionDelay       = 500 * time.Millisecond
+	// bufferShareDivisor derives the limit of a store's rewritten bytes in progress from the size of the log's buffer.
+	// The nine stores of a cell share the three quarters of that buffer that a backlog leaves.
+	bufferShareDivisor = 12
+	// minDeletionWeight is the least weight of a deletion. Any other mutation below it has no weight.
+	minDeletionWeight = (32 << 10) / bufferShareDivisor
+	maxDeletionDelay  = 500 * time.Millisecond
 )
 
 func isDeletion(kind indexpb.Mutation_Kind) bool {
 	return kind == indexpb.Mutation_DELETE || kind == indexpb.Mutation_DELETE_VERSION || kind == indexpb.Mutation_EXPIRE
 }
 
+// computeDeletionLimit returns the limit of the weights of the store's mutations in progress.
 func (s *Server) computeDeletionLimit() int64 {
 	if s.config.Observer == nil {
 		return 0
 	}
-	return int64(max(s.config.Observer.BufferCapacity()/bufferBytesPerDeletion, 1))
+	return int64(max(s.config.Observer.BufferCapacity()/bufferShareDivisor, 1))
 }
 
-// admitDeletions delays shares with deletions until the change log can take them. The log gets the whole row of each,
-// so small requests could otherwise overflow its buffer, and undelete would lack those rows. Deletions beyond the store's
-// limit move from shares to deferred. After maxDeletionDelay, all leave shares and none is deferred. Either kind has the
-// status OVERLOADED. The caller calls release once it has the results of shares.
-func (s *Server) admitDeletions(ctx context.Context, mutations []*indexpb.Mutation, shares []*rangeShare, response *indexpb.Response) (deferred []*rangeShare, release func()) {
-	var offeredCount int64
-	for _, share := range shares {
-		for _, i := range share.indexes {
-			if isDeletion(mutations[i].Kind) {
-				offeredCount++
-			}
-		}
+// weighMutations returns, by index, the bytes of existing rows that the mutations of shares add to the change log.
+// It returns nil if none has a weight.
+func (s *Server) weighMutations(mutations []*indexpb.Mutation, shares []*rangeShare) (weights map[int]int64) {
+	if s.config.Observer == nil {
+		return nil
 	}
-	if offeredCount == 0 || s.config.Observer == nil {
+	for _, share := range shares {
+		s.estimateChanges(mutations, share, func(i, byteCount int) {
+			if byteCount < minDeletionWeight && !isDeletion(mutations[i].Kind) {
+				return
+			}
+			if weights == nil {
+				weights = map[int]int64{}
+			}
+			weights[i] = min(int64(max(byteCount, minDeletionWeight)), s.computeDeletionLimit())
+		})
+	}
+	return weights
+}
+
+// estimateChanges calls visit for each mutation of share that can rewrite rows. It reads the local rows, and ignores
+// the failures of those reads, which recur when the mutation is proposed or applied.
+func (s *Server) estimateChanges(mutations []*indexpb.Mutation, share *rangeShare, visit func(i, byteCount int)) {
+	buckets := s.config.Source.Map().Buckets
+	var estimator *rangestate.ChangeEstimator
+	for _, i := range share.indexes {
+		mutation := mutations[i]
+		if len(mutation.Key) < indexkey.BucketIDSize {
+			continue
+		}
+		versioning := buckets[indexkey.BucketID(mutation.Key)].GetVersioning()
+		if !rangestate.RewritesRows(mutation.Kind, versioning) {
+			continue
+		}
+		if estimator == nil {
+			view, err := s.host.ReadLocal(share.descriptor.GroupId)
+			if err != nil {
+				visit(i, 0)
+				continue
+			}
+			defer view.Close()
+			estimator = rangestate.NewChangeEstimator(view)
+		}
+		byteCount, _ := estimator.EstimateBytes(mutation, versioning)
+		visit(i, byteCount)
+	}
+}
+
+// admitDeletions delays shares with weights until the change log can take them. The log gets the whole of each row that
+// is deleted or rewritten, so small requests could otherwise overflow its buffer, and undelete would lack those rows.
+// Mutations beyond the store's limit move from shares to deferred. After maxDeletionDelay, all with a weight leave shares and
+// none is deferred. Either kind has the status OVERLOADED. The caller calls release once it has the results of shares.
+func (s *Server) admitDeletions(ctx context.Context, weights map[int]int64, shares []*rangeShare, response *indexpb.Response) (deferred []*rangeShare, release func()) {
+	if len(weights) == 0 {
 		return nil, func() {}
 	}
-	admittedCount := s.reserveDeletions(ctx, min(offeredCount, s.computeDeletionLimit()))
-	remainingCount := admittedCount
+	var offeredWeight int64
+	for _, share := range shares {
+		for _, i := range share.indexes {
+			offeredWeight += weights[i]
+		}
+	}
+	reservedWeight := s.reserveDeletions(ctx, min(offeredWeight, s.computeDeletionLimit()))
+	remainingWeight := reservedWeight
 	for _, share := range shares {
 		var admitted, excess []int
 		for _, i := range share.indexes {
-			switch {
-			case !isDeletion(mutations[i].Kind):
+			// A negative remainder also defers the following ones, which keeps their order.
+			if remainingWeight -= weights[i]; weights[i] == 0 || remainingWeight >= 0 {
 				admitted = append(admitted, i)
-			case remainingCount > 0:
-				remainingCount--
-				admitted = append(admitted, i)
-			default:
+			} else {
 				excess = append(excess, i)
 			}
 		}
 		share.indexes = admitted
 		setStatus(response, excess, indexpb.Status_OVERLOADED)
-		if admittedCount > 0 && len(excess) > 0 {
+		if reservedWeight > 0 && len(excess) > 0 {
 			deferred = append(deferred, &rangeShare{descriptor: share.descriptor, isLeader: share.isLeader, indexes: excess})
 		}
 	}
-	return deferred, func() { s.pendingDeletions.Release(admittedCount) }
+	return deferred, func() { s.pendingDeletions.Release(reservedWeight) }
 }
 
-// reserveDeletions returns count once pendingDeletions and the buffer have space, or zero after maxDeletionDelay.
-func (s *Server) reserveDeletions(ctx context.Context, count int64) int64 {
+// reserveDeletions returns weight once pendingDeletions and the buffer have space, or zero after maxDeletionDelay.
+func (s *Server) reserveDeletions(ctx context.Context, weight int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, maxDeletionDelay)
 	defer cancel()
-	if s.pendingDeletions.Acquire(ctx, count) != nil {
+	if s.pendingDeletions.Acquire(ctx, weight) != nil {
 		return 0
 	}
 	if s.config.Observer.WaitForBufferSpace(ctx) != nil {
-		s.pendingDeletions.Release(count)
+		s.pendingDeletions.Release(weight)
 		return 0
 	}
-	return count
+	return weight
 }

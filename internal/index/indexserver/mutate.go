@@ -46,8 +46,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	}
 	timer := startReplyTimer(ctx)
 	defer timer.Stop()
+	weights := s.weighMutations(request.Mutations, shares)
 	for isComplete := true; isComplete && len(shares) > 0; {
-		deferred, release := s.admitDeletions(ctx, request.Mutations, shares, response)
+		deferred, release := s.admitDeletions(ctx, weights, shares, response)
 		startTime := time.Now()
 		isComplete = s.commitShares(ctx, request, shares, response, timer.C)
 		response.CommitLatencyUs = max(response.CommitLatencyUs, uint32(time.Since(startTime).Microseconds()))

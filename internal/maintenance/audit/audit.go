@@ -50,6 +50,8 @@ type Report struct {
 	Dangling        []DanglingEntry `json:"dangling"`
 
 	span indexkey.Span
+	// listsAll lifts the limit of maxReportedEntries.
+	listsAll bool
 	// quarantinedExtents holds, by ID, the extents of dangling entries that can still be restored.
 	quarantinedExtents map[uint64]*clusterpb.Extent
 }
@@ -57,14 +59,18 @@ type Report struct {
 // Run compares the index keys in [startKey, endKey) with the extent table; empty keys select the
 // whole index. It changes nothing.
 func Run(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, startKey, endKey []byte) (Report, error) {
+	return auditSpan(ctx, indexClient, table, indexkey.Span{Start: startKey, End: endKey}, false)
+}
+
+func auditSpan(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, span indexkey.Span, listsAll bool) (Report, error) {
 	audit := auditPass{index: indexClient, table: table, extents: map[uint64]*clusterpb.Extent{}}
-	audit.report = Report{span: indexkey.Span{Start: startKey, End: endKey}, quarantinedExtents: map[uint64]*clusterpb.Extent{}}
-	for cursor := startKey; ; {
+	audit.report = Report{span: span, listsAll: listsAll, quarantinedExtents: map[uint64]*clusterpb.Extent{}}
+	for cursor := span.Start; ; {
 		var err error
 		if cursor, err = audit.checkPage(ctx, cursor); err != nil {
 			return audit.report, err
 		}
-		if cursor == nil || (len(endKey) > 0 && bytes.Compare(cursor, endKey) >= 0) {
+		if cursor == nil || (len(span.End) > 0 && bytes.Compare(cursor, span.End) >= 0) {
 			return audit.report, nil
 		}
 	}
@@ -73,12 +79,22 @@ func Run(ctx context.Context, indexClient *index.Client, table cluster.ExtentTab
 // RunAll is Run for the whole index, with several ranges at a time. The listed ranges only divide the key
 // space, so the keys of a range that is missing from the list are audited with its predecessor.
 func RunAll(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable) (Report, error) {
+	return auditIndex(ctx, indexClient, table, false)
+}
+
+// ListDangling returns all dangling entries of RunAll, in the order of their keys.
+func ListDangling(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable) ([]DanglingEntry, error) {
+	report, err := auditIndex(ctx, indexClient, table, true)
+	return report.Dangling, err
+}
+
+func auditIndex(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, listsAll bool) (Report, error) {
 	ranges, err := indexClient.ListRanges(ctx)
 	if err != nil {
 		return Report{}, fmt.Errorf("list ranges: %w", err)
 	}
 	return auditSpans(ctx, partitionKeySpace(ranges), func(ctx context.Context, span indexkey.Span) (Report, error) {
-		return Run(ctx, indexClient, table, span.Start, span.End)
+		return auditSpan(ctx, indexClient, table, span, listsAll)
 	})
 }
 
@@ -125,7 +141,9 @@ func (r *Report) addReport(other Report) {
 	slices.SortStableFunc(r.Dangling, func(a, b DanglingEntry) int {
 		return cmp.Or(cmp.Compare(a.BucketID, b.BucketID), cmp.Compare(a.Key, b.Key))
 	})
-	r.Dangling = r.Dangling[:min(len(r.Dangling), maxReportedEntries)]
+	if r.listsAll = r.listsAll || other.listsAll; !r.listsAll {
+		r.Dangling = r.Dangling[:min(len(r.Dangling), maxReportedEntries)]
+	}
 }
 
 type auditPass struct {
@@ -265,7 +283,7 @@ func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences
 		a.report.quarantinedExtents[row.Id] = row
 	}
 	a.report.DanglingCount++
-	if a.report.DanglingCount <= maxReportedEntries {
+	if a.report.listsAll || a.report.DanglingCount <= maxReportedEntries {
 		a.report.Dangling = append(a.report.Dangling, DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason})
 	}
 	return nil

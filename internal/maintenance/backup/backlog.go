@@ -30,17 +30,37 @@ func (s *Service) WaitForBufferSpace(ctx context.Context) error {
 	return nil
 }
 
-// hasRecentBacklog reports whether the buffer holds a backlog that began within maxBacklogDuration.
+// hasRecentBacklog reports whether the buffer holds a backlog that began, or that the log has replaced, within maxBacklogDuration.
 func (t *tracker) hasRecentBacklog() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.hasBacklogLocked() {
 		return false
 	}
-	if t.backlogStartTime.IsZero() {
+	isExpired := func() bool { return time.Since(t.backlogStartTime) >= maxBacklogDuration }
+	if t.backlogStartTime.IsZero() || isExpired() && t.hasReplacedBacklogLocked() {
 		t.backlogStartTime = time.Now()
 	}
-	return time.Since(t.backlogStartTime) < maxBacklogDuration
+	return !isExpired()
+}
+
+// hasReplacedBacklogLocked reports whether the log has taken batches since the last call, and the batches that are older than
+// maxBacklogDuration form no backlog. Progress alone proves nothing, because it may be that of other groups and stores.
+func (t *tracker) hasReplacedBacklogLocked() bool {
+	if !t.hasArchivedBatches {
+		return false
+	}
+	t.hasArchivedBatches = false
+	oldBytes, cutoff := 0, time.Now().Add(-maxBacklogDuration)
+	for _, g := range t.groups {
+		for _, batch := range g.pending {
+			if batch.observedTime.After(cutoff) {
+				break
+			}
+			oldBytes += batch.countBytes()
+		}
+	}
+	return oldBytes <= t.maxBufferedBytes/backlogDivisor
 }
 
 func (t *tracker) hasBacklogLocked() bool { return t.bufferedBytes > t.maxBufferedBytes/backlogDivisor }

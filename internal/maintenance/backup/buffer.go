@@ -25,6 +25,9 @@ import (
 // batchOverheadBytes makes small batches count against the limit of the buffer.
 const batchOverheadBytes = 256
 
+// minExemptBatchBytes is the least size of trackerState.exemptBatch: a backlog in the smallest buffer.
+const minExemptBatchBytes = 1 << 20
+
 // pendingBatch is a batch that is not known to be in the log. The children of a split share those of their parent.
 type pendingBatch struct {
 	*backuppb.ChangeBatch
@@ -61,6 +64,9 @@ func (t *tracker) appendBatchLocked(g *group, batch *pendingBatch) bool {
 	}
 	if batch.referenceCount == 0 {
 		t.bufferedBytes += batch.countBytes()
+		if t.exemptBatch == nil && batch.countBytes() >= minExemptBatchBytes {
+			t.exemptBatch = batch
+		}
 	}
 	batch.referenceCount++
 	g.pending = append(g.pending, batch)
@@ -77,6 +83,9 @@ func (t *tracker) dropBatchesLocked(g *group, count int) {
 			continue
 		}
 		t.bufferedBytes -= batch.countBytes()
+		if t.exemptBatch == batch {
+			t.exemptBatch = nil
+		}
 		if t.isDurable {
 			t.writes.Records[batch.recordID] = nil
 		}
@@ -88,6 +97,7 @@ func (t *tracker) dropBatchesLocked(g *group, count int) {
 func (t *tracker) dropArchivedBatchesLocked(g *group) {
 	archivedCount := g.countBatchesUpTo(g.coverage.Complete)
 	t.dropBatchesLocked(g, archivedCount)
+	t.hasArchivedBatches = t.hasArchivedBatches || archivedCount > 0
 	if archivedCount > 0 && !t.hasBacklogLocked() {
 		t.backlogStartTime = time.Time{}
 	}
@@ -109,16 +119,24 @@ func (t *tracker) evictBatchesLocked(g *group) {
 	t.dropBatchesLocked(g, len(g.pending))
 }
 
+// countLimitedBytesLocked returns the bytes that count against maxBufferedBytes.
+func (t *tracker) countLimitedBytesLocked() int {
+	if t.exemptBatch == nil {
+		return t.bufferedBytes
+	}
+	return t.bufferedBytes - t.exemptBatch.countBytes()
+}
+
 // enforceLimitLocked frees half of a full buffer. It begins with the followers, whose batches are only a reserve.
 // The largest groups are first, so that few groups need a checkpoint.
 func (t *tracker) enforceLimitLocked() {
-	if t.bufferedBytes <= t.maxBufferedBytes {
+	if t.countLimitedBytesLocked() <= t.maxBufferedBytes {
 		return
 	}
 	groups := slices.SortedFunc(maps.Values(t.groups), func(a, b *group) int { return cmp.Compare(len(b.pending), len(a.pending)) })
 	for _, evictsLeaders := range []bool{false, true} {
 		for _, g := range groups {
-			if t.bufferedBytes > t.maxBufferedBytes/2 && g.isLeader == evictsLeaders {
+			if t.countLimitedBytesLocked() > t.maxBufferedBytes/2 && g.isLeader == evictsLeaders {
 				t.evictBatchesLocked(g)
 			}
 		}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
@@ -40,4 +41,42 @@ func TestChildOfASplitKeepsTheStoredBatchesOfItsParent(t *testing.T) {
 
 func makeBatch(changes []byte, timeMs int64) *backuppb.ChangeBatch {
 	return &backuppb.ChangeBatch{Changes: changes, TimeMs: timeMs}
+}
+
+func TestBacklogDelaysDeletionsWhileTheLogReplacesIt(t *testing.T) {
+	for _, isOwnLogStalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			busy, other := makeDescriptor(1, 1, "", "g"), makeDescriptor(2, 1, "g", "")
+			tracker := newCheckpointedTracker(busy, 1<<20)
+			for index := uint64(2); index < 30; index++ {
+				for _, descriptor := range []*replication.Descriptor{busy, other} {
+					if descriptor == other || !isOwnLogStalled || index < 5 {
+						tracker.addBatch(descriptor, index, makeBatch(make([]byte, 100<<10/descriptor.GroupId/descriptor.GroupId), 0))
+					}
+					if index >= 5 && (descriptor == other || !isOwnLogStalled) {
+						tracker.mergeCoverage(&backuppb.Coverage{GroupId: descriptor.GroupId, Generation: 1, Complete: makePosition(descriptor, index-3)})
+					}
+				}
+				tracker.hasRecentBacklog()
+				time.Sleep(time.Second)
+			}
+			if isDelaying := tracker.hasRecentBacklog(); isDelaying == isOwnLogStalled {
+				t.Errorf("with isOwnLogStalled = %t, hasRecentBacklog is %t", isOwnLogStalled, isDelaying)
+			}
+		})
+	}
+}
+
+func TestOneBatchAboveTheLimitIsKept(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	tracker := newCheckpointedTracker(descriptor, 1<<20)
+	tracker.addBatch(descriptor, 2, makeBatch(make([]byte, 2<<20), 0))
+	tracker.addBatch(descriptor, 3, makeBatch([]byte("small"), 0))
+	if count := len(tracker.groups[1].pending); count != 2 {
+		t.Errorf("the buffer has %d batches, expected 2", count)
+	}
+	tracker.addBatch(descriptor, 4, makeBatch(make([]byte, 2<<20), 0))
+	if tracker.bufferedBytes != 0 || tracker.exemptBatch != nil {
+		t.Errorf("after a second large batch, the buffer has %d bytes, expected 0", tracker.bufferedBytes)
+	}
 }

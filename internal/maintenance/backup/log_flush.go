@@ -53,12 +53,26 @@ func (t *tracker) isLogged(descriptor *replication.Descriptor, index uint64) (bo
 	return false, &replication.NotLeaderError{GroupID: descriptor.GroupId}
 }
 
-// FlushGroupLog returns once the log has every committed change of a group that host leads, or shows a gap for it.
+// FlushGroupLog returns once the log has every committed change of a group that host leads, and a checkpoint has
+// closed any gap, at which a recovery of control would stop.
 func (s *Service) FlushGroupLog(ctx context.Context, host *replication.Host, groupID uint64) error {
 	view, err := host.Read(ctx, groupID)
 	if err != nil {
 		return err
 	}
-	defer view.Close()
-	return s.flushLog(ctx, view)
+	err = s.flushLog(ctx, view)
+	view.Close()
+	for err == nil && s.hasOpenGap(groupID) {
+		timing.Sleep(ctx, flushPollInterval)
+		err = ctx.Err()
+	}
+	return err
+}
+
+// hasOpenGap reports whether the log of a group may lack changes that follow its checkpoint.
+func (t *tracker) hasOpenGap(groupID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	g := t.groups[groupID]
+	return g == nil || g.hasGap()
 }

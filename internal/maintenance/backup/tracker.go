@@ -73,6 +73,11 @@ type trackerState struct {
 	lastRecordID  uint64
 	// backlogStartTime is zero once the log has taken the backlog. An eviction does not reset it.
 	backlogStartTime time.Time
+	// hasArchivedBatches is set when the log takes a batch.
+	hasArchivedBatches bool
+	// exemptBatch is nil, or one large pending batch. It does not count against maxBufferedBytes,
+	// because no admission can divide the changes of one mutation.
+	exemptBatch *pendingBatch
 	// writes has what the store lacks, apart from the notes of the groups.
 	writes replication.ObserverRows
 }

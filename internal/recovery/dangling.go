@@ -1,0 +1,167 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/maintenance/audit"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// The listings of shard files cover at most this many placement groups, or drives, at once.
+const (
+	maxConcurrentGroups = 32
+	maxConcurrentDrives = 256
+)
+
+// DanglingKey is a key with a version or a part whose data is deleted.
+type DanglingKey struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+}
+
+// reportDanglingKeys audits the whole index. The recovered rows can precede the deletion of their extents, and so can the
+// extent table, so the shard files decide whether an extent exists.
+func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
+	isDeleted, uncheckedGroupCount, err := c.findExtentsWithoutFiles(ctx)
+	if err != nil {
+		return fmt.Errorf("compare the extent table with the drives: %w", err)
+	}
+	entries, err := audit.ListDangling(ctx, c.index, filteredTable{c.control, isDeleted})
+	if err != nil {
+		return fmt.Errorf("audit the index: %w", err)
+	}
+	var keys []DanglingKey
+	for _, entry := range entries {
+		keys = append(keys, DanglingKey{Bucket: formatBucket(c.control.Map(), entry.BucketID), Key: entry.Key})
+	}
+	report.DanglingKeys, report.UncheckedGroupCount = slices.Compact(keys), uncheckedGroupCount
+	return nil
+}
+
+// filteredTable omits the extents in isDeleted from the results of GetExtents.
+type filteredTable struct {
+	cluster.ExtentTable
+	isDeleted map[uint64]bool
+}
+
+func (t filteredTable) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	rows, err := t.ExtentTable.GetExtents(ctx, extentIDs)
+	return slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return t.isDeleted[row.Id] }), err
+}
+
+// findExtentsWithoutFiles returns the object extents whose rows remain although their shard files are deleted, and the
+// number of placement groups for which too few drives answer to tell.
+func (c *Client) findExtentsWithoutFiles(ctx context.Context) (isDeleted map[uint64]bool, uncheckedGroupCount int, err error) {
+	isDeleted = map[uint64]bool{}
+	clusterMap := c.control.Map()
+	otherDrives := c.findNonMemberDrives(ctx, clusterMap)
+	var mutex sync.Mutex
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentGroups)
+	for _, group := range clusterMap.Groups {
+		checks.Go(func() error {
+			var rows []*clusterpb.Extent // They precede the listing, because a later extent can gain its files after it.
+			err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: []uint32{group.Id}}, func(row *clusterpb.Extent) error {
+				isAbandoned := row.State == clusterpb.Extent_OPEN && row.Epoch <= clusterMap.Header.CollectableEpoch
+				if (row.BlockCount > 0 || isAbandoned) && !cluster.IsRecoveryExtent(row.Id) {
+					rows = append(rows, row)
+				}
+				return nil
+			})
+			if err != nil || len(rows) == 0 {
+				return err
+			}
+			holders, listed, isConclusive := c.listShardHolders(ctx, clusterMap, group, otherDrives[group.Id])
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !isConclusive {
+				uncheckedGroupCount++
+				return ctx.Err()
+			}
+			for _, row := range rows {
+				present := holders[row.Id]
+				if row.BlockCount == 0 && present.IsEmpty() || row.BlockCount > 0 && provesDeletion(row, present, listed.Subtract(present)) {
+					isDeleted[row.Id] = true
+				}
+			}
+			return nil
+		})
+	}
+	err = checks.Wait()
+	return isDeleted, uncheckedGroupCount, err
+}
+
+// findNonMemberDrives returns, by group ID, the drives that have files of a placement group without a slot in it. If control
+// has lost the move of a slot, such a drive has the only files, which its node copies back.
+func (c *Client) findNonMemberDrives(ctx context.Context, clusterMap *cluster.Map) map[uint32][]drive.Address {
+	addresses := map[uint32][]drive.Address{}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentDrives)
+	for driveID := range clusterMap.Drives {
+		if !clusterMap.IsDriveOnline(driveID) {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			address := drive.LocateDrive(clusterMap, driveID)
+			groupIDs, _ := c.drives.ListGroups(ctx, address) // The files of a silent drive cannot be read either.
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, groupID := range groupIDs {
+				if !slices.Contains(clusterMap.Groups[groupID].GetDriveIds(), driveID) {
+					addresses[groupID] = append(addresses[groupID], address)
+				}
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	return addresses
+}
+
+// listShardHolders returns, by extent ID, the slots with a shard file on the drives of group or on otherDrives, and the slots
+// whose drives were listed. It repeats the other listings for callTimeout, until half of the slots are listed.
+func (c *Client) listShardHolders(
+	ctx context.Context, clusterMap *cluster.Map, group *clusterpb.Group, otherDrives []drive.Address,
+) (holders map[uint64]erasure.SlotSet, listed erasure.SlotSet, isConclusive bool) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	holders = map[uint64]erasure.SlotSet{}
+	var mutex sync.Mutex
+	listFiles := func(address drive.Address, slots erasure.SlotSet) {
+		files, err := c.drives.ListShardFiles(ctx, address, group.Id)
+		if err != nil {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		listed = listed.Union(slots)
+		for _, file := range files {
+			holders[file.ExtentID] = holders[file.ExtentID].With(file.Slot)
+		}
+	}
+	for {
+		var calls sync.WaitGroup
+		for slot := range c.control.Map().FindOnlineSlots(group).Subtract(listed).All() {
+			calls.Go(func() { listFiles(drive.LocateDrive(clusterMap, group.DriveIds[slot]), erasure.SlotSet{}.With(slot)) })
+		}
+		for _, address := range otherDrives {
+			calls.Go(func() { listFiles(address, erasure.SlotSet{}) })
+		}
+		calls.Wait()
+		if isConclusive = 2*listed.Count() >= len(group.DriveIds); isConclusive || !timing.Sleep(ctx, pollInterval) {
+			return holders, listed, isConclusive
+		}
+	}
+}
