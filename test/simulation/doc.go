@@ -19,7 +19,7 @@
 //   - An earlier recovery, from the loss of all index disks or of a majority of one group's, before any repair.
 //   - Recoveries, attestations, undeletes and key rotations at random moments. None may lose a write.
 //   - An outage or a partial partition that outlasts the background periods, with bit flips. The reported margins and
-//     scrub ages must agree with the drives' bytes, and background work must end or be reported while the fault lasts.
+//     scrub ages must agree with the drives' bytes, and background work must advance while the fault lasts.
 //   - Change buffers that overflow. Undelete may then miss only the deletions in the intervals that it reports.
 //   - More revocations than the map keeps tombstones, or a recovery of over 16 spans whose old stores return.
 //

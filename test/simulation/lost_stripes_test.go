@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -61,12 +64,14 @@ func (s *simulation) startLostStripeCheck(record []byte) {
 
 // checkStripeUnreferenced repeats searchReferences through random nodes until it has a result, or the test ends.
 func (s *simulation) checkStripeUnreferenced(extentID uint64, block uint32) error {
-	if cluster.IsRecoveryExtent(extentID) {
-		return s.recoveryExtents.checkStripeNeverDurable(extentID, block)
-	}
 	for {
 		if running := s.cluster.Node(rand.IntN(len(s.cluster.Config.Nodes))); running != nil && running.Index != nil {
-			err := searchReferences(s.t.Context(), running.Index, extentID, block)
+			var err error
+			if cluster.IsRecoveryExtent(extentID) {
+				err = s.checkRecoveryStripe(running, extentID, block)
+			} else {
+				err = searchReferences(s.t.Context(), running.Index, extentID, block)
+			}
 			if err == nil || errors.Is(err, errAcknowledgedStripe) {
 				return err
 			}
@@ -75,6 +80,22 @@ func (s *simulation) checkStripeUnreferenced(extentID uint64, block uint32) erro
 			return s.t.Context().Err()
 		}
 	}
+}
+
+// checkRecoveryStripe allows one durable stripe to be missing: a recovery restores the row of a quarantined extent
+// whose deletion it has lost, and that extent has no files.
+func (s *simulation) checkRecoveryStripe(observer *node.Node, extentID uint64, block uint32) error {
+	lossErr := s.recoveryExtents.checkStripeNeverDurable(extentID, block)
+	if lossErr == nil || !s.hasLostMetadata.Load() {
+		return lossErr
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
+	defer cancel()
+	row, err := observer.Control.GetExtent(ctx, extentID)
+	if errors.Is(err, cluster.ErrExtentNotFound) || row.GetState() == clusterpb.Extent_QUARANTINED {
+		return nil
+	}
+	return cmp.Or(err, lossErr)
 }
 
 // searchReferences returns errAcknowledgedStripe if a row refers to the stripe at block, or to a later one:

@@ -33,6 +33,7 @@ func (s *simulation) addLossWindow() {
 	now := s.workload.recorder.Now()
 	start := max(now-int64(cluster.MaxRecoveryPointAge), s.statusRecoveryPoint)
 	logEvent(s.t, "writes from %v on may be lost", time.Unix(0, start).UTC())
+	s.hasLostMetadata.Store(true)
 	s.lossWindows = append(s.lossWindows, lossWindow{start, now})
 }
 

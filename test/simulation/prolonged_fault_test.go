@@ -15,7 +15,7 @@ import (
 const (
 	// prolongedFaultDuration exceeds every period of drawOptions, and two scrub periods.
 	prolongedFaultDuration = 32 * time.Second
-	// overdueWorkTimeout exceeds the time after which health must report background work that has not ended (I18).
+	// overdueWorkTimeout bounds the time until the scrub and the collection have advanced despite the fault.
 	overdueWorkTimeout = 4 * time.Minute
 )
 
@@ -32,7 +32,7 @@ type prolongedFault struct {
 }
 
 // runProlongedFault keeps one fault for longer than the background periods, and flips bits meanwhile. Before the fault
-// ends, the damage must be found and collection must advance, or health must report the overdue work.
+// ends, the damage must be found and collection must advance.
 func (s *simulation) runProlongedFault(random *rand.Rand) {
 	stopLoad := s.startLoad()
 	defer stopLoad()
@@ -55,13 +55,13 @@ func (s *simulation) runProlongedFault(random *rand.Rand) {
 
 	epoch := oracle.status.Control.Epoch
 	for deadline := time.Now().Add(overdueWorkTimeout); ; time.Sleep(driveSampleInterval) {
-		err := oracle.checkWorkEndedOrReported(epoch)
+		err := oracle.checkBackgroundProgress(epoch)
 		if err == nil {
 			break
 		}
 		if time.Now().After(deadline) {
 			s.logClusterState(oracle.observerIndex)
-			s.t.Fatalf("FAILURE: background work has neither ended nor been reported in %v: %v; the findings are %+v", overdueWorkTimeout, err, oracle.status.Findings)
+			s.t.Fatalf("FAILURE: background work has not ended in %v: %v; the findings are %+v", overdueWorkTimeout, err, oracle.status.Findings)
 		}
 	}
 	logEvent(s.t, "the prolonged fault ends with the findings %+v", oracle.status.Findings)
@@ -92,23 +92,20 @@ func (s *simulation) startProlongedFault(random *rand.Rand) prolongedFault {
 	return fault
 }
 
-// checkWorkEndedOrReported requires that every flipped bit is found, and that the extents of epoch can be collected.
-func (o *driveOracle) checkWorkEndedOrReported(epoch uint64) error {
+// checkBackgroundProgress requires that every flipped bit is found, and that the extents of epoch can be collected.
+func (o *driveOracle) checkBackgroundProgress(epoch uint64) error {
 	if err := o.compareReportsWithDrives(); err != nil {
 		return err
 	}
-	hasFinding := func(suffix string) bool {
-		return slices.ContainsFunc(o.status.Findings, func(finding adminapi.Finding) bool { return strings.HasSuffix(finding.ID, suffix) })
-	}
-	// In an outage, the running nodes reach every online drive, so a finding is no substitute for the scrub.
+	// In an outage, the running nodes reach every online drive, so NODE_DOWN is no substitute for the scrub.
 	isOutage := len(o.absentNodes) > 0
 	for _, flip := range o.undetectedFlips {
 		nodeName := o.cluster.Config.Nodes[flip.nodeIndex].Name
-		if isOutage || !hasFinding("WORK_OVERDUE") && !o.isReportedDown(flip.nodeIndex) {
+		if isOutage || !o.isReportedDown(flip.nodeIndex) {
 			return fmt.Errorf("%v on %s is not detected; the row is {%v}, and the status has %+v", flip, nodeName, o.rows[flip.extentID], o.status.Scrub)
 		}
 	}
-	if actual := o.status.Control.CollectableEpoch; actual < epoch && !hasFinding("_OVERDUE") && !isOutage {
+	if actual := o.status.Control.CollectableEpoch; actual < epoch && !isOutage {
 		return fmt.Errorf("the collectable epoch is %d, expected at least %d", actual, epoch)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,7 @@ type simulation struct {
 	rotatedKeys     rotatedKeyList
 	recoveryExtents recoveryExtentTracker
 	lossWindows     []lossWindow
+	hasLostMetadata atomic.Bool
 	// statusRecoveryPoint is the recovery point that the last status reported, in the recorder's time.
 	statusRecoveryPoint int64
 	// missingEvidenceStart is zero unless the last status had EVIDENCE_MISSING.
