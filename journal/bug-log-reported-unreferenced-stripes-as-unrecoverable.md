@@ -11,6 +11,7 @@ After the loss of a site and a drive, a node logged `record is unrecoverable` or
 ## Cause
 
 A seal keeps a stripe in flight if the drives cannot show that it was unacknowledged ([sealing.md](sealing.md#the-case-that-remains)).
+A recovery of control can also restore the row of a quarantined extent that was deleted in its last seconds (seed 900005).
 Health already waited for the collector's search of the index before it reported a loss. The scrubber's log did not.
 
 ## Fix

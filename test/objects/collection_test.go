@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 func TestGatewayPausedUntilItsExtentIsDeletedCannotCommit(t *testing.T) {
@@ -397,4 +398,29 @@ func TestDeletedBucketsLeaveTheMapOfEveryNode(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestNewUnrecoverableExtentIsSearchedWithoutPause(t *testing.T) {
+	const scanDuration = 15 * time.Second
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.setHook(func(ctx context.Context, _ int, point fault.Point) {
+			if point == gc.PointBeforeSearch {
+				timing.Sleep(ctx, scanDuration)
+			}
+		})
+		for gatewayIndex := range 2 {
+			key := fmt.Sprint("lost", gatewayIndex)
+			requireError(t, f.putThrough(f.Node(gatewayIndex).Store, key, generateBytes(1, 1000)), nil)
+			damaged := f.getFirstLocator(key)
+			f.waitForExtent(damaged.ExtentId, func(row *clusterpb.Extent) bool { return row.MeasuredMs != 0 })
+			f.corruptStripe(damaged)
+			f.Node(0).Control.ReportDamage(damaged.ExtentId, erasure.SlotSetOf(0))
+			f.waitForExtent(damaged.ExtentId, (*clusterpb.Extent).GetUnrecoverable)
+			startTime := time.Now()
+			f.waitForExtent(damaged.ExtentId, func(row *clusterpb.Extent) bool { return row.MeasuredMs != 0 })
+			if elapsed := time.Since(startTime); elapsed > scanDuration*5/2 {
+				t.Errorf("extent %d was searched after %v of virtual time, expected a running scan and its own, of %v each", gatewayIndex, elapsed, scanDuration)
+			}
+		}
+	}, "audit_period=1h")
 }

@@ -87,7 +87,7 @@ func Start(runner *maintenance.Runner, config Config) {
 	runner.Schedule("collect extents", c.collectGroups)
 	runner.Schedule("repack extents", (&repacker{collector: c, outputLimits: map[clusterpb.RepackReason]uint64{}}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
-	runner.Schedule("search the index for unrecoverable extents", c.collectUnrecoverable)
+	runner.Schedule("search the index for unrecoverable extents", (&indexSearcher{collector: c}).collectUnrecoverable)
 }
 
 // collectGroups handles every collectable extent. One that fails is tried again in the next round.

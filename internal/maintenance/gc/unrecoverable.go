@@ -14,7 +14,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -22,28 +21,53 @@ const (
 	searchPageSize = 16384
 	// maxSearchedExtents bounds the extent IDs that each of those requests carries.
 	maxSearchedExtents = 16384
-	// searchPauseFactor times the duration of a search separates it from the next one.
+	// searchPauseFactor times the duration of a search separates it from the next one, unless a new extent needs that.
 	searchPauseFactor = 4
 	// maxFoundRecords bounds the results of a search that are in memory.
 	maxFoundRecords = 16384
 )
 
+// indexSearcher limits the share of the time in which the index is scanned again for the same extents.
+type indexSearcher struct {
+	*collector
+	lastRows     map[uint64]*clusterpb.Extent
+	pauseEndTime time.Time
+}
+
 // collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose record table therefore
 // cannot name its keys. Faults within P1 produce one: recovery keeps a stripe that was never
 // acknowledged because it is decodable, and a site is lost before repair completes it. The proof then
 // needs a scan of the whole index, so one node makes one scan for all such extents of the cluster.
-func (c *collector) collectUnrecoverable(ctx context.Context) error {
-	if !slices.Contains(c.ListOwnShares(), 0) {
+func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
+	if !slices.Contains(s.ListOwnShares(), 0) {
 		return nil
 	}
-	rows, err := c.listDueUnrecoverable(ctx)
+	if time.Now().Before(s.pauseEndTime) {
+		if found, err := s.hasUnsearchedExtent(ctx); !found {
+			return err
+		}
+	}
+	rows, err := s.listDueUnrecoverable(ctx)
 	if err != nil || len(rows) == 0 {
 		return err
 	}
 	start := time.Now()
-	err = c.reclaimUnrecoverable(ctx, rows)
-	timing.Sleep(ctx, searchPauseFactor*time.Since(start))
+	err = s.reclaimUnrecoverable(ctx, rows)
+	s.lastRows, s.pauseEndTime = rows, time.Now().Add(searchPauseFactor*time.Since(start))
 	return err
+}
+
+// hasUnsearchedExtent reports an extent that was marked since the last search began. It waits for no pause, because
+// its readable records lack redundancy and health is critical until its search.
+func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
+	defer cancel()
+	query := cluster.ExtentQuery{GroupIDs: s.Source.Map().ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
+	err = cluster.VisitExtents(ctx, s.Table, query, func(row *clusterpb.Extent) error {
+		found = found || row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && !cluster.IsRecoveryExtent(row.Id) && s.lastRows[row.Id] == nil
+		return nil
+	})
+	return found, err
 }
 
 // listDueUnrecoverable returns, by ID, the unrecoverable extents that have new garbage, were not

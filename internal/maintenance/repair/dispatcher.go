@@ -50,6 +50,28 @@ type failure struct {
 	online    erasure.SlotSet // A change of the online slots ends the delay.
 	// isSecondPass means that the next task repeats a slot after errDamageReported, which did not raise count.
 	isSecondPass bool
+	// salvagedSlots lack only the stripes that are undecodable with online, in that generation of the group.
+	salvagedSlots erasure.SlotSet
+	generation    uint64
+}
+
+// addAttempt returns f after a further failed task. A lost stripe fails the rebuild of every slot, so it causes
+// no delay until all missing slots have the extent's other stripes.
+func (f failure) addAttempt(failed *task, err error) failure {
+	next := failure{count: f.count + 1, online: failed.online, generation: failed.group.GetGeneration()}
+	if next.generation == f.generation && next.online == f.online {
+		next.salvagedSlots = f.salvagedSlots
+	}
+	if errors.Is(err, errLostStripe) && cluster.IsSealedData(failed.row) {
+		if !failed.isCopy {
+			next.salvagedSlots = next.salvagedSlots.With(failed.slot)
+		}
+		if !findRebuildableSlots(failed.row, failed.online).Subtract(next.salvagedSlots).IsEmpty() {
+			return next
+		}
+	}
+	next.retryTime = time.Now().Add(min(time.Second<<min(f.count, 10), maxRetryDelay))
+	return next
 }
 
 type taskResult struct {
@@ -172,18 +194,18 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 		return
 	}
 	if result.err != nil {
-		count := d.failures[extentID].count + 1
-		d.failures[extentID] = failure{count: count, retryTime: time.Now().Add(min(time.Second<<min(count-1, 10), maxRetryDelay)), online: finished.online}
+		d.failures[extentID] = d.failures[extentID].addAttempt(finished, result.err)
 		if errors.Is(result.err, errDamageReported) {
 			return
 		}
 		d.service.metrics.failures.Inc()
-		d.service.logFailure(ctx, "shard could not be rebuilt", result.err, "extent_id", extentID, "slot", finished.slot, "attempt", count)
-		return
+		d.service.logFailure(ctx, "shard could not be rebuilt", result.err, "extent_id", extentID, "slot", finished.slot, "attempt", d.failures[extentID].count)
+	} else {
+		delete(d.failures, extentID)
+		d.service.metrics.shards.WithLabelValues(finished.class.String()).Add(float64(1 + finished.secondarySlots.Count()))
 	}
-	delete(d.failures, extentID)
-	d.service.metrics.shards.WithLabelValues(finished.class.String()).Add(float64(1 + finished.secondarySlots.Count()))
-	if next := planTask(d.service.config.Source.Map(), d.rows[extentID], 0); next != nil {
+	failed := d.failures[extentID]
+	if next := planTask(d.service.config.Source.Map(), d.rows[extentID], failed.count); next != nil && failed.retryTime.IsZero() {
 		index, _ := slices.BinarySearchFunc(d.queue, next, compareTasks)
 		d.queue = slices.Insert(d.queue, index, next)
 	}

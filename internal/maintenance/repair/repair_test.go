@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
 )
 
@@ -383,5 +384,31 @@ func TestShardOfFormerDriveIsRestoredWhileItsSlotMovesBackThere(t *testing.T) {
 			group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 0, DestinationDriveId: former.Address().DriveID}
 		})
 		f.requireRestored(stored, erasure.SlotSet{})
+	})
+}
+
+func TestLostStripeDoesNotDelayRebuildsOfFurtherSlots(t *testing.T) {
+	runWithCluster(t, 24, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 50_000, 50_000)
+		lostBlock := stored.stripes[1].StripeBlock
+		for slot := range 24 {
+			f.corruptBlock(stored, slot, lostBlock)
+		}
+		slots := slices.Collect(erasure.AllSlots(24).InSite(2).All())
+		f.replaceSlots(1, slots...)
+		time.Sleep(5 * pollInterval)
+		for _, slot := range slots {
+			if !bytes.Equal(f.readShard(f.FindNode(stored.Id, slot), stored, slot), stored.shards[slot][:lostBlock*drive.BlockSize]) {
+				f.Errorf("slot %d lacks the decodable stripe", slot)
+			}
+		}
+		time.Sleep(2 * maxRetryDelay) // The reads have marked further slots.
+		var retryCount atomic.Int32
+		hook := fault.Hook(func(fault.Point) { retryCount.Add(1) })
+		f.hook.Store(&hook)
+		time.Sleep(maxRetryDelay)
+		if actual := retryCount.Load(); actual > 1 {
+			f.Errorf("the lost stripe was retried %d times in %v, expected at most once", actual, maxRetryDelay)
+		}
 	})
 }

@@ -26,6 +26,9 @@ const (
 // errDamageReported ends a task whose slot needs another pass. Any read of a block that is not yet rebuilt causes it.
 var errDamageReported = errors.New("damage was reported during the rebuild")
 
+// errLostStripe reports a rebuild that has written every decodable unit, in an extent with a stripe that no drives can complete.
+var errLostStripe = errors.New("the extent has a lost stripe")
+
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
@@ -43,12 +46,12 @@ type task struct {
 // planTask returns nil if nothing can be done for row. After failures, failureCount selects another
 // step, so that one bad destination does not block the others.
 func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) *task {
-	geometry, group := erasure.Geometry(row.Geometry), clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
+	group := clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
 	if !cluster.IsCopiedByMoves(row) || group == nil {
 		return nil
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
-	slots := slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
+	slots := slices.Collect(findRebuildableSlots(row, t.online).All())
 	stepCount := len(slots)
 	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
@@ -72,6 +75,10 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
 	}
 	return t
+}
+
+func findRebuildableSlots(row *clusterpb.Extent, online erasure.SlotSet) erasure.SlotSet {
+	return row.MissingSlots().Intersect(erasure.Geometry(row.Geometry).Slots()).Intersect(online)
 }
 
 // restoresShard is false for the copy of a shard that its slot has.
@@ -157,6 +164,9 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	var incompleteErr error
 	if response.UndecodableBlockCount > 0 {
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
+		if response.HasLostStripe {
+			incompleteErr = fmt.Errorf("%w: %w", errLostStripe, incompleteErr)
+		}
 		modify = func(row *clusterpb.Extent) bool {
 			isNew := !row.Unrecoverable && response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN
 			row.Unrecoverable, row.MeasuredMs = true, 0          // The collector moves the other records out.
