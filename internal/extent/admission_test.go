@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -141,5 +142,25 @@ func TestDrivesThatBecomeSlowDoNotReceiveFullWindows(t *testing.T) {
 		}
 		_, err := waitForLastRecord()
 		extenttest.RequireNoError(t, err)
+	})
+}
+
+// Index requests and heartbeats wait behind the units that were sent.
+func TestNarrowLinkDoesNotReceiveFullWindows(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		const recordCount = 12
+		writer := f.startWriter(writerConfig{})
+		f.Network.SetBandwidth(15e6, drivetest.ClientNodeID)
+		var waits []func() (storedRecord, error)
+		for range recordCount {
+			waits = append(waits, f.startWrite(writer.NewUpload(), format.MaxRecordSize))
+		}
+		for acknowledgedCount, wait := range waits {
+			if inFlightCount := recordCount - acknowledgedCount - writer.MeasureBacklog().QueuedBytes/format.MaxRecordSize; inFlightCount > 2 {
+				t.Errorf("%d records are in flight after %d acknowledgments, expected at most 2", inFlightCount, acknowledgedCount)
+			}
+			_, err := wait()
+			extenttest.RequireNoError(t, err)
+		}
 	})
 }

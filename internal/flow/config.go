@@ -76,6 +76,8 @@ type StripeConfig struct {
 	// time, and at least MinWindowBytes.
 	OverloadWindow time.Duration
 	MinWindowBytes int
+	// The bulk window is at most what that stream delivers in MaxLinkDelay, unless that is less than MinWindowBytes.
+	MaxLinkDelay time.Duration
 }
 
 // PacingConfig has the parameters of a Pacer (journal/bulk-pacing.md).
@@ -150,6 +152,7 @@ func DefaultConfig() Config {
 			ReferenceWidth:   12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
 			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms, MaxBlockingLatency: 10 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
+			MaxLinkDelay: 400 * ms,
 		},
 		Pacing: PacingConfig{
 			RateFactor: 2, CongestedRateFactor: 1.2, BacklogRateFactor: 0.5, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,

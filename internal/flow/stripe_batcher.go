@@ -22,6 +22,7 @@ type StripeBatcher struct {
 	closeTime     time.Time // Of the last stripe.
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
+	deliveryRate                float64 // In payload bytes per second; zero before the first acknowledgment.
 
 	extension time.Duration // Of the interval.
 	// The uploads that have committed since closeTime, and those of them that exceeded TargetLatency.
@@ -66,6 +67,21 @@ func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64)
 		return windowBytes
 	}
 	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), b.config.MinWindowBytes), windowBytes)
+}
+
+// ComputeLinkWindow returns the payload that the stream has recently delivered in MaxLinkDelay, and at least
+// MinWindowBytes. Index requests and heartbeats share the link, and time out behind more.
+// It starts at twice MinWindowBytes.
+func (b *StripeBatcher) ComputeLinkWindow() int {
+	if b.deliveryRate == 0 {
+		return 2 * b.config.MinWindowBytes
+	}
+	return max(int(b.deliveryRate*b.config.MaxLinkDelay.Seconds()), b.config.MinWindowBytes)
+}
+
+// RecordDelivery reports that a stripe, and those that were in flight at its closing, took latency for payloadBytes.
+func (b *StripeBatcher) RecordDelivery(payloadBytes int, latency time.Duration) {
+	b.deliveryRate = float64(payloadBytes) / max(latency, time.Millisecond).Seconds()
 }
 
 // ComputeDelay returns how much longer the queued records wait for others.

@@ -42,11 +42,15 @@ func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes in
 		// full queues. The whole normal window would delay reads on a slow link.
 		windowBytes = max(windowBytes, policy.Stripes.BulkWindowBytes/3)
 	}
+	stripeBytes = min(windowBytes/2, format.MaxStripePayload)
 	if !isOverloaded {
 		// Smaller stripes would add units to the queues, and with one in flight the drives would be idle between two.
-		return max(windowBytes, 2*format.MaxRecordSize), format.MaxStripePayload
+		windowBytes, stripeBytes = max(windowBytes, 2*format.MaxRecordSize), format.MaxStripePayload
 	}
-	return windowBytes, min(windowBytes/2, format.MaxStripePayload)
+	if s.isBulk {
+		windowBytes = min(windowBytes, s.batcher.ComputeLinkWindow())
+	}
+	return windowBytes, stripeBytes
 }
 
 // isSaturatedLocked reports whether the stream's stripes wait in long queues. It needs no acknowledgment, unlike
@@ -89,6 +93,7 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	s.progressTime = now
 	s.lastQueueDelay = s.measureQueueDelay(acknowledged, now)
 	s.batcher.RecordLatency(now.Sub(acknowledged.closeTime))
+	s.batcher.RecordDelivery(acknowledged.inFlightBytes, now.Sub(acknowledged.closeTime))
 	latency := now.Sub(acknowledged.records[0].appendTime)
 	delay := s.estimateQueueDelayLocked(latency)
 	switch {

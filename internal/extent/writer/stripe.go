@@ -38,8 +38,10 @@ type stripe struct {
 	blocks       format.BlockRange
 	payloadBytes int
 	objectBytes  int // The payload without record table and checksums.
-	closeTime    time.Time
-	drives       *drive.Client
+	// inFlightBytes is the payload of the stream's unfinished stripes, including this one, at closeTime.
+	inFlightBytes int
+	closeTime     time.Time
+	drives        *drive.Client
 	// The units are spread over sendDuration from closeTime.
 	sendDuration time.Duration
 	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
@@ -82,6 +84,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
 	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.payloadBytes)
+	s.inFlightBytes = e.stream.batcher.InFlightBytes()
 
 	encoder := w.findEncoderLocked(e.geometry)
 	w.tasks.Go(func() {
