@@ -33,7 +33,7 @@ func (w *contentWriter) mergeRecords(ctx context.Context, firstRecord, length in
 		output := bytes.NewBuffer(remainder[:0:locator.Length])
 		remainder = remainder[locator.Length:]
 		reads.Go(func() error {
-			download, err := w.store.fetchRecordRange(ctx, recordRange{locator, 0, int(locator.Length), reader.CacheNever})
+			download, err := w.store.fetchRecordRange(ctx, recordRange{locator, 0, int(locator.Length), reader.CacheNever}, false)
 			if err != nil {
 				return err
 			}

@@ -18,8 +18,8 @@ type Object struct {
 	Info
 	address Address
 	row     *indexpb.Object
-	// prefetchDone, if not nil, is closed when a read of the first record into the cache has ended.
-	prefetchDone <-chan struct{}
+	// prefetch, if not nil, is a read of the first record into the cache.
+	prefetch *prefetch
 }
 
 // Get returns the version that address names, linearizably. For a delete marker it returns a *DeleteMarkerError.
@@ -50,8 +50,8 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	if offset < 0 || length < 0 || offset+length > object.Size {
 		return fmt.Errorf("read %d bytes at offset %d of an object of %d bytes", length, offset, object.Size)
 	}
-	if object.prefetchDone != nil {
-		<-object.prefetchDone
+	if err := object.prefetch.wait(); err != nil {
+		return translateError(err)
 	}
 	for {
 		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))

@@ -48,9 +48,12 @@ func (r *recordRangeRead) release() {
 	r.memory.Release()
 }
 
-func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange) (*reader.Download, error) {
+func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange, isFirst bool) (*reader.Download, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if isFirst {
+		return s.config.Reader.FetchFirst(ctx, recordRange.locator, recordRange.offset, recordRange.length, recordRange.cachePolicy)
+	}
 	return s.config.Reader.Fetch(ctx, recordRange.locator, recordRange.offset, recordRange.length, recordRange.cachePolicy)
 }
 
@@ -88,7 +91,7 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 			return err
 		}
 		// The first read needs no goroutine, and runs after the others have started.
-		defer func() { read.download, read.err = s.store.fetchRecordRange(ctx, read.unsent) }()
+		defer func() { read.download, read.err = s.store.fetchRecordRange(ctx, read.unsent, s.sentBytes == 0) }()
 	}
 	for _, read := range s.reads {
 		windowBytes -= read.unsent.length
@@ -101,7 +104,7 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 		}
 		windowBytes -= next.length
 		read := s.addRead(next.length, memory)
-		read.done.Go(func() { read.download, read.err = s.store.fetchRecordRange(ctx, next) })
+		read.done.Go(func() { read.download, read.err = s.store.fetchRecordRange(ctx, next, false) })
 	}
 	return nil
 }

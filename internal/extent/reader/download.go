@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // chunksPerWrite is the number of chunks that a Download copies, verifies and writes at a time. They
@@ -33,6 +35,15 @@ type Download struct {
 // Fetch obtains length object bytes of the record at locator, starting at offset. The caller releases
 // the Download, which holds about that many bytes, and the chunks of one write during Send.
 func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, length int, policy CachePolicy) (*Download, error) {
+	return r.fetch(ctx, locator, offset, length, policy, false)
+}
+
+// FetchFirst is Fetch for a response that has sent nothing. It returns a flow.Refusal once it has waited too long for overloaded drives.
+func (r *Reader) FetchFirst(ctx context.Context, locator *clusterpb.Locator, offset, length int, policy CachePolicy) (*Download, error) {
+	return r.fetch(ctx, locator, offset, length, policy, true)
+}
+
+func (r *Reader) fetch(ctx context.Context, locator *clusterpb.Locator, offset, length int, policy CachePolicy, isRefusable bool) (*Download, error) {
 	if offset < 0 || length < 0 || offset+length > int(locator.Length) {
 		return nil, fmt.Errorf("read %d bytes at offset %d of a record of %d bytes", length, offset, locator.Length)
 	}
@@ -53,8 +64,11 @@ func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 	}
 	segments := d.layout.FindSegments(format.LocateChunks(locator, offset/format.ChunkSize, format.CountChunks(d.end)))
 	startTime := r.startTransfer(length)
-	d.blocks, err = r.fetchSegments(ctx, locator.ExtentId, d.layout.Geometry, segments)
+	d.blocks, err = r.fetchSegments(ctx, locator.ExtentId, d.layout.Geometry, segments, isRefusable)
 	r.finishTransfer(length, startTime, err)
+	if errors.Is(err, flow.ErrReadsOverloaded) {
+		return nil, err
+	}
 	isAdmitted := length == int(locator.Length) && r.cache.admit(locator, policy)
 	// A slow client must not keep in memory the sources of a decoding, or a short range twice.
 	if err != nil || isAdmitted || d.blocks.isDegraded || length <= WriteSize {

@@ -70,6 +70,9 @@ func (r *Reader) Admit(client flow.Client, size int64) error {
 	return r.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
 }
 
+// IsOverloaded reports whether Admit limits the rate.
+func (r *Reader) IsOverloaded() bool { return r.limiter.IsOverloaded(time.Now()) }
+
 // Close cancels the Reader's background work.
 func (r *Reader) Close() { r.cancel() }
 

@@ -14,10 +14,14 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // readTimeout ends a request to a drive that never answers. Hedging does not wait for it.
 const readTimeout = 10 * time.Second
+
+// maxOverloadWaitTime is when a refusable read that has met an overload fails. The drives still execute it, so a shorter time lowers the goodput.
+const maxOverloadWaitTime = 4 * time.Second
 
 // A hedge that cannot use local parity asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
 // the slowest of k drives, which is rarely faster than the late one.
@@ -58,7 +62,7 @@ type segmentRead struct {
 // readSegments calls consume with windows that contain segments, which are in distinct slots. The
 // windows are valid only during the call. Decoded blocks have undefined trailers.
 func (r *Reader) readSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []format.Segment, consume func([]format.BlockWindow) error) error {
-	read, err := r.fetchSegments(ctx, extentID, geometry, segments)
+	read, err := r.fetchSegments(ctx, extentID, geometry, segments, false)
 	if err != nil {
 		return err
 	}
@@ -67,7 +71,7 @@ func (r *Reader) readSegments(ctx context.Context, extentID uint64, geometry era
 }
 
 // fetchSegments returns a read whose windows contain segments. The caller releases it.
-func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []format.Segment) (*segmentRead, error) {
+func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []format.Segment, isRefusable bool) (*segmentRead, error) {
 	clusterMap := r.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]
 	driveIDs := group.GetDriveIds()
@@ -79,7 +83,7 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		responses: responseQueue{ready: make(chan struct{}, 1)},
 	}
-	if err := read.run(ctx); err != nil {
+	if err := read.run(ctx, isRefusable); err != nil {
 		read.release()
 		return nil, err
 	}
@@ -92,7 +96,7 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 	return read, nil
 }
 
-func (s *segmentRead) run(ctx context.Context) error {
+func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 	r := s.reader
 	var slots erasure.SlotSet
 	blockCount := uint32(0)
@@ -143,6 +147,9 @@ func (s *segmentRead) run(ctx context.Context) error {
 		select {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
+			if isRefusable && time.Since(startTime) >= maxOverloadWaitTime && r.limiter.OverloadEndTime().After(startTime) {
+				return flow.ErrReadsOverloaded
+			}
 			outstanding := s.findOutstandingSlots()
 			if remaining := time.Until(hedgeTime); remaining > 0 {
 				unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding)
@@ -154,7 +161,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 			if timeoutCount > 1 || !s.needsWideHedge(outstanding) {
 				hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
 			}
-			isOutlier := r.hedger.IsOutlier(time.Since(startTime)) && !r.limiter.IsOverloaded(time.Now())
+			isOutlier := r.hedger.IsOutlier(time.Since(startTime)) && !r.IsOverloaded()
 			if !hasHedgeToken && !r.config.Background && !isOutlier {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
