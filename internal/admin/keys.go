@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control"
 )
 
 // Every node caches every key, so their number and size are limited.
@@ -23,7 +24,18 @@ const (
 
 var ownerPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
+// checkKeysKnown refuses a node in whose map every key but those of administrators appears as revoked.
+func (s *Service) checkKeysKnown() error {
+	if node := s.Control.Config().Node; !cluster.NeedsSecrets(node.Roles) {
+		return fmt.Errorf("node %s does not know the access keys; use a control node: %w", node.Name, control.ErrForbidden)
+	}
+	return nil
+}
+
 func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyList, error) {
+	if err := s.checkKeysKnown(); err != nil {
+		return adminapi.KeyList{}, err
+	}
 	m, err := s.Control.RefreshMap(ctx)
 	if err != nil {
 		return adminapi.KeyList{}, err
@@ -57,6 +69,9 @@ func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (a
 }
 
 func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	if err := s.checkKeysKnown(); err != nil {
+		return adminapi.AccessKey{}, err
+	}
 	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		if m.AccessKeys[request.ID].GetRevoked() {
 			return nil, nil

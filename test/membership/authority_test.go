@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -237,5 +238,20 @@ func TestRemovalWithdrawsACertificateThatWasNeverUsed(t *testing.T) {
 		requireAdmin(f, adminapi.Activate, adminapi.ActivateRequest{Targets: targets})
 		f.restartNode(gatewayOnly)
 		f.expectError("readiness with the unused certificate", f.Node(gatewayOnly).CheckReady(), control.ErrWithdrawn)
+	})
+}
+
+func TestNodeWithoutSecretsReportsNoKeyAsRevoked(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		key := requireAdmin(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Unrestricted: true})
+		for _, nodeIndex := range []int{indexOnly, storageOnly, gatewayOnly} {
+			if _, err := callAdmin(f, nodeIndex, adminapi.RevokeKey, adminapi.KeyRequest{ID: key.ID}); err == nil {
+				f.t.Errorf("node %d, which cannot change the map, reported a revocation", nodeIndex)
+			}
+			list, _ := callAdmin(f, nodeIndex, adminapi.ListKeys, adminapi.Empty{})
+			if slices.ContainsFunc(list.Keys, func(listed adminapi.AccessKey) bool { return listed.Revoked }) {
+				f.t.Errorf("node %d lists a valid key as revoked: %+v", nodeIndex, list.Keys)
+			}
+		}
 	})
 }
