@@ -180,6 +180,7 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 		}
 		return nil, address, translateAbsentVersion(err, address)
 	}
+	delete(r.writer.Header(), "x-amz-copy-source-version-id") // An earlier attempt may have had another source.
 	if source.VersionID != object.NullVersionID || versionID != "" {
 		r.setHeader("x-amz-copy-source-version-id", source.VersionID)
 	}

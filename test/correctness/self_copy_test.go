@@ -112,3 +112,22 @@ func TestSelfCopyReplacesTagsOfAConcurrentChange(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedCopyDoesNotNameTheSourceOfItsFirstAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isDelayed atomic.Bool
+		f := newDelayingFixture(t, &isDelayed, time.Second)
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.putVersions("key", "old")
+		f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
+		isDelayed.Store(true)
+		copied := f.startRequest(0, http.MethodPut, "key", "", "X-Amz-Copy-Source", testcluster.Bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE")
+		time.Sleep(500 * time.Millisecond)
+		f.sendRequest(1, http.MethodPut, "key", "new")
+		result := <-copied
+		f.requireContents("key", "old new")
+		if sourceID := result.header.Get("X-Amz-Copy-Source-Version-Id"); result.status != http.StatusOK || sourceID != "" {
+			t.Errorf("the copy of the null version has status %d and the source version %q, expected 200 and none", result.status, sourceID)
+		}
+	})
+}
