@@ -10,16 +10,18 @@ With a link of 15 MB/s and 40 clients that upload 8 MiB each through one gateway
 
 ## Cause
 
-Not isolated. The gateway's index requests probably wait behind the shards on its link.
+The window of large stripes, 32 MiB and later 11 MiB, did not follow the link. With parity, that is 1.5 to 4 s of this link. Index requests, heartbeats and the
+stripes themselves timed out behind it, and were sent again: in one run, 1 of 196 uploads succeeded.
 
 ## Fix
 
-Open, and not attempted. The [unapplied work](unapplied-work.md) has a link scheduler.
+That window is at most what the stream has just delivered in 400 ms, at least 4 MiB, and 8 MiB before the first acknowledgment.
+In the same scenario, no small request failed, and the slowest GET took 1.1 to 2.1 s. The excess of large uploads gets `SlowDown`.
 
 ## Test
 
-`TestScript/large_uploads_fail_small_requests`, which is expected to fail.
+`TestNarrowLinkDoesNotReceiveFullWindows`
 
 ## Cost
 
-None yet.
+While a large stripe takes over 400 ms, only one is in flight.

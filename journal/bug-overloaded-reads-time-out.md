@@ -10,16 +10,21 @@ At 1,500 GETs per second on 36 drives with 50 ms per read, 3,785 failed without 
 
 ## Cause
 
-Not isolated.
+A [prefetch](read-prefetch.md) starts before the admission of its GET, so refused requests still occupied the drives. An admitted GET could also wait 10 s
+for its prefetch, and 10 s more for its own read.
 
 ## Fix
 
-Open, and not attempted.
+There is no prefetch while reads are overloaded. A GET that has sent nothing gets `SlowDown` once its read has met an overload and waited 4 s.
+The scenario above then had no timeout, and no GET over 5 s.
+
+A limit of 2 s lowered the goodput of a simulated overload by 29 to 37%, because the drives still execute the abandoned reads. With 4 s it was 6 to 10% lower than without a limit.
+A lower minimum rate of admission only slowed the return to full goodput.
 
 ## Test
 
-`TestScript/overloaded_reads_are_not_refused_in_time`, which is expected to fail.
+`TestReadsThatOverloadTheDrivesSucceedOrGetSlowDownInTime`
 
 ## Cost
 
-None yet.
+In an overload, a GET that would have succeeded after 4 to 20 s is refused.

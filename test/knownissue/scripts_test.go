@@ -30,8 +30,6 @@ var scripts = []struct {
 }{
 	{name: "bucket_configurations_exceed_memory", Issue: knownissue.Issue{Symptom: `VIOLATION: peak resident MiB`, IsIntermittent: true}},
 	{name: "refused_large_upload_gets_reset", Issue: knownissue.Issue{Symptom: `VIOLATION: .*(BrokenPipe|ConnectionReset)Error`, IsIntermittent: true}},
-	{name: "large_uploads_fail_small_requests", Issue: knownissue.Issue{Symptom: `VIOLATION: small GETs failed`, IsIntermittent: true}},
-	{name: "overloaded_reads_are_not_refused_in_time", Issue: knownissue.Issue{Symptom: `VIOLATION: the slowest GET took`, IsIntermittent: true}},
 }
 
 func TestScript(t *testing.T) {
