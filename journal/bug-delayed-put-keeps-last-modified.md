@@ -19,16 +19,27 @@ Before it proposes a write from an earlier second, the leader replaces the time 
 unchanged. Two alternatives were rejected on paper: a new time in each attempt misses a request that waits in a socket, and
 raising late writes above the floor lets the floor run ahead under load.
 
-Two cases stay open. A write that stalls after its proposal keeps that time, while reads still return the old object; a model that
-tested this fix showed it with frozen drives. Reads would have to wait for entries that no quorum has synced. A leader without the
-cluster time cannot date a write, and a refusal would stop writes while control is down. Neither change was attempted.
+That missed a write that stalls after its proposal, which a model showed with frozen drives, and a leader without the cluster time. Any time that is chosen
+before a commit can be stale. The range therefore marks the time as provisional if the key may have had another object of that second, and no date condition matches it.
+The gateway then commits a time from after the first commit.
+
+The first version served provisional times, and `TestNullVersionsTagsAndDateConditionsAreLinearizable` failed: a version had two times, and got 412 for its own.
+A read now waits for the second commit, or makes it.
+
+| Rejected, without a measurement | Why |
+| --- | --- |
+| One second after the previous object | A hot key moves into the future. |
+| Reads wait for proposed entries | Quorum reads do not see an entry that only the leader has. |
+| The mark without a second commit | An object that was written twice in a second would never get 304, and always 412, for its own date. |
+| A filter of recent keys in memory, in place of a read | Replicas that restarted could compute other rows. |
 
 ## Test
 
-`TestDelayedPutChangesLastModified`. `TestPutThatStallsAfterItsProposalChangesLastModified` and
-`TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime` are expected to fail.
+`TestDelayedPutChangesLastModified`, `TestPutThatStallsAfterItsProposalChangesLastModified`, `TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime`,
+`TestEqualDateMatchesAnOverwriteOnlyOnceItsTimeIsConfirmed`.
 
 ## Cost
 
-The leader decodes and encodes the row of each write that crosses a second on its way. A leader that has not yet received the
-cluster time keeps the gateway's.
+The leader decodes and encodes the row of each write that crosses a second on its way. Every replica, and not only the proposer, looks up the previous row of a PUT.
+A second commit follows an overwrite within a second, a repeated attempt, and each write of a range that has deleted an object of the current second.
+The write limit does not count it. A read of a key that is overwritten continuously takes up to eight index reads. It needs cluster version 5.

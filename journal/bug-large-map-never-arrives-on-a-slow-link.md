@@ -15,12 +15,15 @@ beginning.
 
 ## Fix
 
-None yet. The transfer needs parts, or a timeout that grows after each failure.
+After a timeout, a node asks the leader to name a source in place of any large update, and fetches from it once, for up to 30 minutes. The transport
+still ends a call to a silent peer within seconds.
+
+A timeout that grew fourfold failed the test, because each abandoned response still occupied the link. So did a refresh that repeated its first request.
 
 ## Test
 
-`TestNodeStartsWhenItsMapTakesSecondsToArrive` is expected to fail.
+`TestNodeStartsWhenItsMapTakesSecondsToArrive`.
 
 ## Cost
 
-None.
+One more round trip for the first large update after a timeout. Up to two abandoned copies of the map precede the one that counts.

@@ -20,5 +20,4 @@ No such attempt followed these fixes:
 
 These were seen once or only read, and have no test.
 
-- A leader that restarts without control dates deletions by its own clock, which could hide them from `undelete`.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.

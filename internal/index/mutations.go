@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -19,7 +20,7 @@ type Conditions struct {
 	IfMatch *indexpb.ETag
 	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
 	IfVersion *indexpb.ObjectVersion
-	// NeedsStoredTime makes a mutation that writes an object read its modification time if an attempt had no response.
+	// NeedsStoredTime makes a mutation that writes an object read its modification time if the response lacks the final one.
 	NeedsStoredTime bool
 
 	// The remaining conditions apply to a mutation that writes an object, and are ignored before release.Release040.
@@ -62,11 +63,28 @@ func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb
 }
 
 func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation, needsStoredTime bool) (Released, error) {
+	start, startMs := time.Now(), object.ModifiedMs
 	result, err := c.commitObject(ctx, key, epoch, object, mutation)
-	if err == nil && needsStoredTime && mutation.Ambiguous {
+	// The result of a repeated attempt has no details.
+	mayBeProvisional := result.GetDetails().GetHasProvisionalTime() || mutation.Ambiguous && mutation.TracksProvisionalTime
+	if err == nil && mayBeProvisional && mutation.Kind != indexpb.Mutation_EXPIRE {
+		// The write stands after a failure, and the next reader confirms its time.
+		_ = c.ConfirmTime(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds())
+	}
+	if err == nil && needsStoredTime && (mutation.Ambiguous || mayBeProvisional) {
 		err = c.readStoredTime(ctx, key, object)
 	}
 	return result.GetReleased(), err
+}
+
+// ConfirmTime replaces the provisional time of object, if it is current and still has one. nowMs is from after its commit.
+func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64) error {
+	confirmed := &indexpb.Object{VersionId: object.VersionId, MetadataVersionId: object.MetadataVersionId, ModifiedMs: max(nowMs, object.ModifiedMs)}
+	_, err := c.commitObject(ctx, key, epoch, confirmed, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
+	if errors.Is(err, ErrConditionFailed) {
+		return nil
+	}
+	return err
 }
 
 // readStoredTime updates the ModifiedMs of a committed object, unless it has been replaced or deleted since.
@@ -92,6 +110,7 @@ func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object
 	object.VersionNumber = 0
 	object.HasVersionId = false
 	object.FirstModifiedMs = 0
+	object.HasProvisionalTime = false
 	mutation.KeepsNoncurrentAge = c.config.Source.Map().Supports(release.Release040)
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs

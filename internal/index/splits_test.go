@@ -14,6 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
@@ -99,6 +100,24 @@ func TestPresplitMakesTheDateChangeFree(t *testing.T) {
 		for _, status := range f.listRanges() {
 			if strings.Contains(string(status.Route.StartKey), "2027-03-03") {
 				t.Errorf("range at %q follows a date that had no writes", status.Route.StartKey)
+			}
+		}
+	})
+}
+
+func TestPresplitMovesNoRangeToACellWithADownNode(t *testing.T) {
+	runFixture(t, indextest.Options{CellCount: 3}, func(f *fixture) {
+		f.Source.MarkDown(indextest.CellSize + 1)
+		for _, test := range []struct {
+			name                   string
+			cellID, expectedCellID uint32
+		}{{"b", 2, 1}, {"n", 3, 3}} {
+			name, cellID, expectedCellID := test.name, test.cellID, test.expectedCellID
+			f.expectSuccess(f.client.Presplit(f.ctx, indexkey.Encode(bucketID, name), cellID))
+			for _, status := range f.listRanges() {
+				if status.Route.RangeId == f.locate(name).RangeId && status.CellId != expectedCellID {
+					t.Errorf("after a pre-split for cell %d, the range has cell %d, expected %d", cellID, status.CellId, expectedCellID)
+				}
 			}
 		}
 	})

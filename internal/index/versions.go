@@ -47,6 +47,7 @@ func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selec
 // ErrStaleConfiguration in an unversioned bucket, and with ErrConditionFailed if the key has that ID or number, or if
 // version would supersede a current object and is a delete marker or overwrites is false.
 func (c *Client) RestoreVersion(ctx context.Context, key Key, epoch uint64, version *indexpb.Object, overwrites bool) error {
+	version.HasProvisionalTime = false
 	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
 		Kind: indexpb.Mutation_RESTORE_VERSION, Row: indexpb.EncodeRow(version), Arguments: &indexpb.Arguments{IfAbsent: !overwrites},
 	})

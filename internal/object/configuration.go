@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -83,7 +84,8 @@ func (s *Store) ApplyPendingConfigurations(ctx context.Context, nodeID uint32) e
 		}
 		gateways := clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway)
 		slices.SortFunc(gateways, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Id, b.Id) })
-		if len(gateways) > 0 && gateways[bucket.Id%uint64(len(gateways))].Id == nodeID {
+		// The assigned gateway may be cut off from the index, so about one other helps in each round.
+		if len(gateways) > 0 && (gateways[bucket.Id%uint64(len(gateways))].Id == nodeID || rand.N(len(gateways)) == 0) {
 			failures = append(failures, s.ApplyConfiguration(ctx, bucket))
 		}
 	}

@@ -31,6 +31,9 @@ func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*i
 	var row *indexpb.Object
 	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
 		row, err = s.config.Index.GetVersionWithPeek(ctx, address.toKey(), address.toSelector(), onPeek)
+		if err == nil {
+			row, err = s.readConfirmedRow(ctx, address, row)
+		}
 		return err
 	})
 	if err != nil {

@@ -81,6 +81,8 @@ func decodeInfo(row *indexpb.Object) Info {
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
 		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
 		VersionID: row.FormatVersionID(),
+
+		HasProvisionalTime: row.HasProvisionalTime,
 	}
 	for _, part := range row.Parts {
 		info.Parts = append(info.Parts, Part{

@@ -107,8 +107,10 @@ type Info struct {
 	Size      int64
 	ETag      string // Unquoted.
 	Modified  time.Time
-	Checksum  checksum.Value
-	Metadata  Metadata
+	// HasProvisionalTime means that the second of Modified does not distinguish this object from an earlier one.
+	HasProvisionalTime bool
+	Checksum           checksum.Value
+	Metadata           Metadata
 	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
 	Parts []Part
 }

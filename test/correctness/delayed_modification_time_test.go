@@ -1,9 +1,11 @@
 package correctness
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,10 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
-
-var unchangedModificationTime = knownissue.Issue{Symptom: "the delayed PUT returned 200, and a HEAD with If-Modified-Since then returned 304"}
 
 // requireNewModificationTime overwrites a new object within its second, after it has set isDelayed.
 // endDelay runs two seconds later, and lets that write commit.
@@ -37,7 +36,6 @@ func (f *fixture) requireNewModificationTime(gatewayIndex int, isDelayed *atomic
 }
 
 func TestPutThatStallsAfterItsProposalChangesLastModified(t *testing.T) {
-	knownissue.ExpectFailure(t, unchangedModificationTime)
 	synctest.Test(t, func(t *testing.T) {
 		var isStalled atomic.Bool
 		f := newFixture(t, testcluster.Options{Seed: 1, Hook: func(_ context.Context, _ int, point fault.Point) {
@@ -51,7 +49,6 @@ func TestPutThatStallsAfterItsProposalChangesLastModified(t *testing.T) {
 
 func TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime(t *testing.T) {
 	const indexNodeCount = 9
-	knownissue.ExpectFailure(t, unchangedModificationTime)
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		var f *fixture
@@ -79,4 +76,49 @@ func TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime(t *testing.T) 
 			f.Network.Resume(f.ListNodeIDs(gatewayIndex)[0])
 		})
 	})
+}
+
+func TestEqualDateMatchesAnOverwriteOnlyOnceItsTimeIsConfirmed(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isStalled atomic.Bool
+			f := newFixture(t, testcluster.Options{Seed: 1, Hook: func(_ context.Context, _ int, point fault.Point) {
+				for point == replication.PointLogBeforeSync && isStalled.Load() {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}})
+			f.requireSuccess(http.MethodPut, "key", "opens an extent")
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
+			f.requireSuccess(http.MethodPut, "key", "first")
+			f.requireSuccess(http.MethodPut, "key", "cached")
+			modified := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
+			if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", modified); actual.status != http.StatusNotModified {
+				t.Errorf("the date of an acknowledged overwrite gave %d, expected 304", actual.status)
+			}
+			if isDeleted {
+				f.requireSuccess(http.MethodDelete, "key", "")
+			}
+			// The gateway is cut off before it learns of the commit, so it never confirms the time.
+			isStalled.Store(true)
+			var put sync.WaitGroup
+			store := f.Node(11).Store
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			put.Go(func() {
+				_, _ = store.Put(ctx, f.toAddress("key"), object.Content{Body: body{bytes.NewReader(nil)}}, object.Metadata{}, object.Conditions{})
+			})
+			time.Sleep(200 * time.Millisecond)
+			f.Network.Isolate(f.ListNodeIDs(11)...)
+			time.Sleep(2 * time.Second)
+			isStalled.Store(false)
+			time.Sleep(3 * time.Second)
+			for _, header := range []string{"If-Modified-Since", "If-Range"} {
+				actual := f.sendRequest(1, http.MethodGet, "key", "", header, modified, "Range", "bytes=1-")
+				if isOld := actual.status == http.StatusNotModified || header == "If-Range" && actual.status != http.StatusOK; isOld {
+					t.Errorf("isDeleted=%t: %s with the date of the replaced object gave %d", isDeleted, header, actual.status)
+				}
+			}
+			put.Wait()
+		})
+	}
 }

@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The ratio is that of the largest map, of about 60 MiB, on a link of 25 Mbit/s.
 func TestNodeStartsWhenItsMapTakesSecondsToArrive(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "the node is not ready: the node has no cluster map yet"})
 	synctest.Test(t, func(t *testing.T) {
 		const nodeIndex, bucketCount, documentBytes, transferSeconds = 11, 32, 64 << 10, 20
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 4})

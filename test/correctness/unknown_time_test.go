@@ -67,3 +67,15 @@ func TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionWaitsForClusterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithoutClusterTime(t)
+		if actual := f.sendRequest(1, http.MethodDelete, "key", ""); actual.status != http.StatusServiceUnavailable {
+			t.Errorf("a DELETE that no leader can date returned %d, expected 503", actual.status)
+		}
+		f.Start(f.ListSite(2)...)
+		f.WaitUntilReady()
+		f.requireSuccess(http.MethodDelete, "key", "")
+	})
+}

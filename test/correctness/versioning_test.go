@@ -14,6 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/release"
@@ -186,6 +187,36 @@ func TestRuleOfAFailedRequestTakesEffect(t *testing.T) {
 		requireNoError(t, err)
 		time.Sleep(10 * time.Second)
 		f.requireEntries("")
+	})
+}
+
+func TestOtherGatewayCompletesAConfigurationIfTheAssignedOneIsCutOff(t *testing.T) {
+	const indexNodeCount = 9
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{
+			Seed: 1, NodesPerSite: 6, Settings: map[string]string{"collection_interval": "1s"},
+			ModifyConfig: func(file *config.Cluster) {
+				for nodeIndex := range file.Nodes {
+					file.Nodes[nodeIndex].Roles = rolesWithoutIndex
+					if nodeIndex < indexNodeCount {
+						file.Nodes[nodeIndex].Roles = rolesWithoutControl
+					}
+				}
+			},
+		})
+		gatewayIDs := slices.Sorted(slices.Values(f.ListNodeIDs(f.ListNodes()...)))
+		assignedID := gatewayIDs[f.BucketID%uint64(len(gatewayIDs))]
+		indexNodeIDs := f.ListNodeIDs(f.ListNodes()[:indexNodeCount]...)
+		f.Network.Partition([]uint32{assignedID}, slices.DeleteFunc(indexNodeIDs, func(nodeID uint32) bool { return nodeID == assignedID }))
+		control := f.Node(indexNodeCount).Control
+		_, err := control.ModifyBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) { bucket.ConfigurationVersion = 1 })
+		requireNoError(t, err)
+		f.WaitUntil(func() error {
+			if version := control.Map().Buckets[f.BucketID].AppliedConfigurationVersion; version != 1 {
+				return fmt.Errorf("the applied configuration version is %d, expected 1", version)
+			}
+			return nil
+		})
 	})
 }
 

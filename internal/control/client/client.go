@@ -79,6 +79,8 @@ type Client struct {
 	transport *rpc.Transport
 	clock     *control.Clock
 	siteTimes atomic.Pointer[siteTimes]
+	// needsMapSource is set from the timeout of a call to the leader, until a response shows that the map is current.
+	needsMapSource atomic.Bool
 	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.
 	bootTimeNs atomic.Int64
 	seeds      map[uint32]*clusterpb.Node

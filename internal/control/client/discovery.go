@@ -202,6 +202,9 @@ func attemptCall[Request, Response rpc.Message](
 	defer cancel()
 	defer context.AfterFunc(leader.ctx, cancel)()
 	response, err = method.Call(attempt, c.transport, leader.nodeID, rpc.LaneMetadata, request)
+	if errors.Is(attempt.Err(), context.DeadlineExceeded) {
+		c.needsMapSource.Store(true)
+	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, control.ErrInvalidRequest) {
 		c.suspectLeader(leader)
 	}

@@ -93,6 +93,7 @@ func (c *Client) sendHeartbeat() error {
 	request := &controlpb.HeartbeatRequest{
 		ClusterId: c.config.Identity.ClusterID(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
 	}
+	request.NeedsMapSource = c.needsMapSource.Load()
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
 	if c.config.Node.Roles.GetStorage() && m.Supports(release.Release040) {
 		request.Partitioned = c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())

@@ -19,6 +19,8 @@ const (
 	// withheldUpdateInterval separates two requests for an update that the leader withheld.
 	withheldUpdateInterval = 500 * time.Millisecond
 	peerFetchTimeout       = 5 * time.Second
+	// mapFetchTimeout allows the largest map on a slow link. The transport ends a call to a silent peer within seconds.
+	mapFetchTimeout = 30 * time.Minute
 )
 
 // mapRefresh is one linearizable read of the map, shared by the callers that arrived before it began.
@@ -124,7 +126,7 @@ func (c *Client) RequireMapVersion(ctx context.Context, version uint64) error {
 }
 
 func (c *Client) buildMapRequest() *controlpb.MapRequest {
-	return &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: c.Map().Version}
+	return &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: c.Map().Version, NeedsMapSource: c.needsMapSource.Load()}
 }
 
 func (c *Client) runMapRefreshes() {
@@ -150,7 +152,13 @@ func (c *Client) runMapRefreshes() {
 func (c *Client) readCommittedMap() error {
 	var version uint64
 	for {
-		response, err := callLeader(c.lifetime, c, control.GetMapMethod, c.buildMapRequest())
+		// After a timeout the request is built again, because its response could be as large as the whole map.
+		ctx, cancel := context.WithTimeout(c.lifetime, attemptTimeout)
+		response, err := callLeader(ctx, c, control.GetMapMethod, c.buildMapRequest())
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -170,6 +178,9 @@ func (c *Client) readCommittedMap() error {
 
 // acceptResponse applies the leader's update, or starts to fetch it from the peer that it names.
 func (c *Client) acceptResponse(response *controlpb.MapResponse) error {
+	if response.Version <= c.Map().Version {
+		c.needsMapSource.Store(false)
+	}
 	if source := response.MapSource; source != nil {
 		c.rememberAddress(source)
 		c.requestPeerMap(source.Id)
@@ -196,7 +207,7 @@ func (c *Client) runPeerMapFetches() {
 				c.goroutines.Go(func() { c.pollKeyChanges(nodeID) })
 			}
 		case nodeID := <-c.mapSources:
-			ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
+			ctx, cancel := context.WithTimeout(c.lifetime, mapFetchTimeout)
 			response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
 			cancel()
 			if err == nil {

@@ -1006,6 +1006,7 @@ type HeartbeatRequest struct {
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
 	WallClockStepNs  int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"`       // As in MapRequest.
 	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`         // From an origin that is fixed for writer_id. Absent before release 0.4.0.
 	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                     // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`       // Of the groups that the node maintains.
@@ -1171,6 +1172,13 @@ func (x *HeartbeatRequest) GetWallClockStepNs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetNeedsMapSource() bool {
+	if x != nil {
+		return x.NeedsMapSource
+	}
+	return false
+}
+
 func (x *HeartbeatRequest) GetBootClockNs() int64 {
 	if x != nil && x.BootClockNs != nil {
 		return *x.BootClockNs
@@ -1207,11 +1215,12 @@ func (x *HeartbeatRequest) GetIndexSpace() *IndexSpace {
 }
 
 type MapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	BaseVersion   uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	BaseVersion    uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	NeedsMapSource bool                   `protobuf:"varint,3,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // A call has timed out, so the leader names a source in place of any large update.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MapRequest) Reset() {
@@ -1256,6 +1265,13 @@ func (x *MapRequest) GetBaseVersion() uint64 {
 		return x.BaseVersion
 	}
 	return 0
+}
+
+func (x *MapRequest) GetNeedsMapSource() bool {
+	if x != nil {
+		return x.NeedsMapSource
+	}
+	return false
 }
 
 // MapResponse answers a MapRequest or a heartbeat. It has no version if the sender has no newer map.
@@ -1874,7 +1890,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xb9\b\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xe3\b\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1898,19 +1914,21 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
-	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12'\n" +
+	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12(\n" +
+	"\x10needs_map_source\x18H \x01(\bR\x0eneedsMapSource\x12'\n" +
 	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +
 	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpaceB\x10\n" +
-	"\x0e_boot_clock_ns\"N\n" +
+	"\x0e_boot_clock_ns\"x\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x9e\x02\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12(\n" +
+	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\x9e\x02\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +

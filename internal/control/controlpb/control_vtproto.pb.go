@@ -361,6 +361,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.FencedGeneration = m.FencedGeneration
 	r.CertificateIssuedMs = m.CertificateIssuedMs
 	r.WallClockStepNs = m.WallClockStepNs
+	r.NeedsMapSource = m.NeedsMapSource
 	r.Partitioned = m.Partitioned
 	r.PartialProgress = m.PartialProgress.CloneVT()
 	r.HasRecoveryFence = m.HasRecoveryFence
@@ -406,6 +407,7 @@ func (m *MapRequest) CloneVT() *MapRequest {
 	r := new(MapRequest)
 	r.ClusterId = m.ClusterId
 	r.BaseVersion = m.BaseVersion
+	r.NeedsMapSource = m.NeedsMapSource
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1261,6 +1263,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if p, q := this.BootClockNs, that.BootClockNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.NeedsMapSource != that.NeedsMapSource {
+		return false
+	}
 	if this.HasRecoveryFence != that.HasRecoveryFence {
 		return false
 	}
@@ -1284,6 +1289,9 @@ func (this *MapRequest) EqualVT(that *MapRequest) bool {
 		return false
 	}
 	if this.BaseVersion != that.BaseVersion {
+		return false
+	}
+	if this.NeedsMapSource != that.NeedsMapSource {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2419,6 +2427,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
+	if m.NeedsMapSource {
+		i--
+		if m.NeedsMapSource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.BootClockNs != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.BootClockNs))
@@ -2630,6 +2650,16 @@ func (m *MapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsMapSource {
+		i--
+		if m.NeedsMapSource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.BaseVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
@@ -3576,6 +3606,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.BootClockNs != nil {
 		n += 10
 	}
+	if m.NeedsMapSource {
+		n += 3
+	}
 	if m.HasRecoveryFence {
 		n += 3
 	}
@@ -3594,6 +3627,9 @@ func (m *MapRequest) SizeVT() (n int) {
 	}
 	if m.BaseVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if m.NeedsMapSource {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6214,6 +6250,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BootClockNs = &v
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsMapSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsMapSource = bool(v != 0)
 		case 75:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasRecoveryFence", wireType)
@@ -6314,6 +6370,26 @@ func (m *MapRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsMapSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsMapSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

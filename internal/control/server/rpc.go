@@ -101,7 +101,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		timing.Notify(l.membershipWake)
 	}
-	response, err := l.offerUpdate(ctx, m, request.MapVersion)
+	response, err := l.offerUpdate(ctx, m, request.MapVersion, request.NeedsMapSource)
 	l.timeSource.reportTime(response)
 	response.RollbackExcluded = l.sequenceCheck.hasPassed.Load()
 	busyMaintainers := l.busyMaintainers.Load()
@@ -109,8 +109,8 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	return response, err
 }
 
-// offerUpdate returns the update from baseVersion to m or, beyond the budget, a peer to ask for it.
-func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion uint64) (*controlpb.MapResponse, error) {
+// offerUpdate returns the update from baseVersion to m or, beyond the budget or if needsSource, a peer to ask for it.
+func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion uint64, needsSource bool) (*controlpb.MapResponse, error) {
 	nodeID := rpc.PeerFromContext(ctx)
 	hasSecrets := control.MayReadSecrets(ctx) // on a map at least as new as m, so no removed node gets a later secret
 	update, err := l.updates.EncodeUpdate(m, baseVersion, hasSecrets)
@@ -121,7 +121,9 @@ func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion ui
 	if baseVersion == 0 && l.witnesses.isFirstMapWithheld(m, nodeID) {
 		return response, nil
 	}
-	if l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
+	// The leader's own node needs no link, and may be the only source for the others.
+	prefersSource := needsSource && len(update) > smallUpdateBytes && nodeID != l.transport.NodeID()
+	if !prefersSource && l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
 		response.MapUpdate = update
 	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion, hasSecrets); source != nil {
 		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
@@ -163,7 +165,7 @@ func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*c
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return l.offerUpdate(ctx, l.getMap(), request.BaseVersion)
+	return l.offerUpdate(ctx, l.getMap(), request.BaseVersion, request.NeedsMapSource)
 }
 
 func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {

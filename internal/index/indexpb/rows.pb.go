@@ -97,8 +97,10 @@ type Object struct {
 	// If this null version replaced a current one in a suspended bucket, the modified_ms of the first in that series.
 	// The range sets it. Needs release.Release040.
 	FirstModifiedMs int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An earlier object of the key may have been served with this second long after it. The range sets it. Needs release.Release040.
+	HasProvisionalTime bool `protobuf:"varint,31,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -262,6 +264,13 @@ func (x *Object) GetFirstModifiedMs() int64 {
 		return x.FirstModifiedMs
 	}
 	return 0
+}
+
+func (x *Object) GetHasProvisionalTime() bool {
+	if x != nil {
+		return x.HasProvisionalTime
+	}
+	return false
 }
 
 type Header struct {
@@ -802,8 +811,9 @@ func (x *EpochFloor) GetEpoch() uint64 {
 // TimeFloor is the earliest modification time that a range gives to a new object.
 type TimeFloor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // A whole second.
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                 // The highest epoch of a mutation that had a modification time.
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
+	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Needs release.Release040.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +860,13 @@ func (x *TimeFloor) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *TimeFloor) GetHasDeletion() bool {
+	if x != nil {
+		return x.HasDeletion
+	}
+	return false
 }
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
@@ -962,7 +979,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xd8\x05\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\x8a\x06\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -986,7 +1003,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x0eversion_number\x18\x15 \x01(\x04R\rversionNumber\x12$\n" +
 	"\x0ehas_version_id\x18\x16 \x01(\bR\fhasVersionId\x12(\n" +
 	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\x12*\n" +
-	"\x11first_modified_ms\x18\x1e \x01(\x03R\x0ffirstModifiedMs\"2\n" +
+	"\x11first_modified_ms\x18\x1e \x01(\x03R\x0ffirstModifiedMs\x120\n" +
+	"\x14has_provisional_time\x18\x1f \x01(\bR\x12hasProvisionalTime\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
@@ -1032,10 +1050,11 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\awriters\x18\x02 \x03(\v2\x1d.tristore.index.WriterResultsR\awriters\"\"\n" +
 	"\n" +
 	"EpochFloor\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\":\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"]\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa9\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
+	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletion\"\xa9\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +

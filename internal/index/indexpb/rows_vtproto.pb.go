@@ -38,6 +38,7 @@ func (m *Object) CloneVT() *Object {
 	r.HasVersionId = m.HasVersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.FirstModifiedMs = m.FirstModifiedMs
+	r.HasProvisionalTime = m.HasProvisionalTime
 	if rhs := m.Etag; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -305,6 +306,7 @@ func (m *TimeFloor) CloneVT() *TimeFloor {
 	r := new(TimeFloor)
 	r.TimeMs = m.TimeMs
 	r.Epoch = m.Epoch
+	r.HasDeletion = m.HasDeletion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,6 +471,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.FirstModifiedMs != that.FirstModifiedMs {
+		return false
+	}
+	if this.HasProvisionalTime != that.HasProvisionalTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -773,6 +778,9 @@ func (this *TimeFloor) EqualVT(that *TimeFloor) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
+	if this.HasDeletion != that.HasDeletion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -856,6 +864,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasProvisionalTime {
+		i--
+		if m.HasProvisionalTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.FirstModifiedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstModifiedMs))
@@ -1520,6 +1540,16 @@ func (m *TimeFloor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDeletion {
+		i--
+		if m.HasDeletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1698,6 +1728,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.FirstModifiedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstModifiedMs))
+	}
+	if m.HasProvisionalTime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1908,6 +1941,9 @@ func (m *TimeFloor) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.HasDeletion {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2437,6 +2473,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasProvisionalTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasProvisionalTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3717,6 +3773,26 @@ func (m *TimeFloor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -141,6 +141,7 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
+	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version and the new time of an object with a provisional one. Needs release.Release040.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -169,6 +170,7 @@ var (
 		13: "SET_TAGS",
 		14: "EXPIRE",
 		15: "RESTORE_VERSION",
+		20: "CONFIRM_TIME",
 		32: "RAISE_EPOCH_FLOOR",
 		33: "BEGIN_BUCKET_DELETION",
 		34: "CLOSE_BUCKET",
@@ -193,6 +195,7 @@ var (
 		"SET_TAGS":               13,
 		"EXPIRE":                 14,
 		"RESTORE_VERSION":        15,
+		"CONFIRM_TIME":           20,
 		"RAISE_EPOCH_FLOOR":      32,
 		"BEGIN_BUCKET_DELETION":  33,
 		"CLOSE_BUCKET":           34,
@@ -458,19 +461,20 @@ func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
 // take effect at most once. The others are idempotent, and apply to the whole range.
 type Mutation struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Kind               Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
-	Key                []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
-	Sequence           uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch              uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                        // For RAISE_EPOCH_FLOOR, the floor.
-	Row                []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                                             // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
-	Arguments          *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                                                 // Absent from an unconditional PUT or DELETE.
-	Retry              bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                                        // The mutation was delayed or sent before, so it is backlog and not new load.
-	Ambiguous          bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                                                // An earlier attempt has an unknown outcome, which a refusal would not resolve.
-	KeepsNoncurrentAge bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"` // A new null version may get Object.first_modified_ms. Needs release.Release040.
-	ModifiedMs         int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // That of the Object in row. If it is set, the range's time floor applies.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Kind                  Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
+	Key                   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
+	Sequence              uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch                 uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                                 // For RAISE_EPOCH_FLOOR, the floor.
+	Row                   []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                                                      // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
+	Arguments             *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                                                          // Absent from an unconditional PUT or DELETE.
+	Retry                 bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                                                 // The mutation was delayed or sent before, so it is backlog and not new load.
+	Ambiguous             bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                                                         // An earlier attempt has an unknown outcome, which a refusal would not resolve.
+	KeepsNoncurrentAge    bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"`          // A new null version may get Object.first_modified_ms. Needs release.Release040.
+	TracksProvisionalTime bool                   `protobuf:"varint,14,opt,name=tracks_provisional_time,json=tracksProvisionalTime,proto3" json:"tracks_provisional_time,omitempty"` // It may set Object.has_provisional_time or TimeFloor.has_deletion. Needs release.Release040.
+	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -562,6 +566,13 @@ func (x *Mutation) GetAmbiguous() bool {
 func (x *Mutation) GetKeepsNoncurrentAge() bool {
 	if x != nil {
 		return x.KeepsNoncurrentAge
+	}
+	return false
+}
+
+func (x *Mutation) GetTracksProvisionalTime() bool {
+	if x != nil {
+		return x.TracksProvisionalTime
 	}
 	return false
 }
@@ -1514,8 +1525,9 @@ type Details struct {
 	Parts                  []*Part              `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	Uploads                []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Keys                   []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                              // GET_EPOCH_FLOOR.
-	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
+	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                                                        // GET_EPOCH_FLOOR.
+	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the time floor raised the time of the object.
+	HasProvisionalTime     bool                 `protobuf:"varint,71,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // The object needs CONFIRM_TIME.
 	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
 	HasUploads             bool                 `protobuf:"varint,70,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`                                               // FINISH_BUCKET_DELETION has stopped at its upload_row_limit.
@@ -1628,6 +1640,13 @@ func (x *Details) GetModifiedMs() int64 {
 		return x.ModifiedMs
 	}
 	return 0
+}
+
+func (x *Details) GetHasProvisionalTime() bool {
+	if x != nil {
+		return x.HasProvisionalTime
+	}
+	return false
 }
 
 func (x *Details) GetVersions() []*ListedVersion {
@@ -2633,7 +2652,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xea\x05\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb4\x06\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2643,9 +2662,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\targuments\x18\x06 \x01(\v2\x19.tristore.index.ArgumentsR\targuments\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
 	"\tambiguous\x18\b \x01(\bR\tambiguous\x120\n" +
-	"\x14keeps_noncurrent_age\x18\x0f \x01(\bR\x12keepsNoncurrentAge\x12\x1f\n" +
+	"\x14keeps_noncurrent_age\x18\x0f \x01(\bR\x12keepsNoncurrentAge\x126\n" +
+	"\x17tracks_provisional_time\x18\x0e \x01(\bR\x15tracksProvisionalTime\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
-	"modifiedMs\"\x94\x03\n" +
+	"modifiedMs\"\xa6\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2661,7 +2681,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bSET_TAGS\x10\r\x12\n" +
 	"\n" +
 	"\x06EXPIRE\x10\x0e\x12\x13\n" +
-	"\x0fRESTORE_VERSION\x10\x0f\x12\x15\n" +
+	"\x0fRESTORE_VERSION\x10\x0f\x12\x10\n" +
+	"\fCONFIRM_TIME\x10\x14\x12\x15\n" +
 	"\x11RAISE_EPOCH_FLOOR\x10 \x12\x19\n" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
@@ -2783,7 +2804,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xa2\x05\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xd4\x05\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2799,7 +2820,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05route\x18\n" +
 	" \x01(\v2\x15.tristore.index.RouteR\x05route\x12\x1f\n" +
 	"\vmodified_ms\x18\v \x01(\x03R\n" +
-	"modifiedMs\x129\n" +
+	"modifiedMs\x120\n" +
+	"\x14has_provisional_time\x18G \x01(\bR\x12hasProvisionalTime\x129\n" +
 	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
 	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12\x1f\n" +
 	"\vhas_uploads\x18F \x01(\bR\n" +

@@ -34,6 +34,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Retry = m.Retry
 	r.Ambiguous = m.Ambiguous
 	r.KeepsNoncurrentAge = m.KeepsNoncurrentAge
+	r.TracksProvisionalTime = m.TracksProvisionalTime
 	r.ModifiedMs = m.ModifiedMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -403,6 +404,7 @@ func (m *Details) CloneVT() *Details {
 	r.Upload = m.Upload.CloneVT()
 	r.Route = m.Route.CloneVT()
 	r.ModifiedMs = m.ModifiedMs
+	r.HasProvisionalTime = m.HasProvisionalTime
 	r.HasUploads = m.HasUploads
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -856,6 +858,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Ambiguous != that.Ambiguous {
+		return false
+	}
+	if this.TracksProvisionalTime != that.TracksProvisionalTime {
 		return false
 	}
 	if this.KeepsNoncurrentAge != that.KeepsNoncurrentAge {
@@ -1479,6 +1484,9 @@ func (this *Details) EqualVT(that *Details) bool {
 	if this.HasUploads != that.HasUploads {
 		return false
 	}
+	if this.HasProvisionalTime != that.HasProvisionalTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2083,6 +2091,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.TracksProvisionalTime {
+		i--
+		if m.TracksProvisionalTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Ambiguous {
 		i--
@@ -3092,6 +3110,18 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasProvisionalTime {
+		i--
+		if m.HasProvisionalTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasUploads {
 		i--
@@ -4209,6 +4239,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Ambiguous {
 		n += 2
 	}
+	if m.TracksProvisionalTime {
+		n += 2
+	}
 	if m.KeepsNoncurrentAge {
 		n += 2
 	}
@@ -4636,6 +4669,9 @@ func (m *Details) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.NextBelowVersionNumber))
 	}
 	if m.HasUploads {
+		n += 3
+	}
+	if m.HasProvisionalTime {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5236,6 +5272,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ambiguous = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksProvisionalTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksProvisionalTime = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsNoncurrentAge", wireType)
@@ -7989,6 +8045,26 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUploads = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasProvisionalTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasProvisionalTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,7 +119,8 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	admitted := indexes[:0]
 	for _, i := range indexes {
 		mutation := mutations[i]
-		if mutation.Kind.HasIdentity() {
+		// A confirmation belongs to a write that was admitted.
+		if mutation.Kind.HasIdentity() && mutation.Kind != indexpb.Mutation_CONFIRM_TIME {
 			if !mutation.Retry {
 				r.writeDetector.RecordKey(mutation.Key)
 				r.writtenKeys.sampleKey(mutation.Key, r.rates.offered)

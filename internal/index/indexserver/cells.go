@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -39,6 +40,10 @@ func (s *Server) move(ctx context.Context, descriptor *replication.Descriptor, c
 	return nil
 }
 
+func isCellUp(clusterMap *cluster.Map, cell *clusterpb.Cell) bool {
+	return len(cell.GetNodeIds()) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() })
+}
+
 // balanceCells starts moves of ranges that this store leads to cells with less load or size.
 func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, includeSize bool) error {
 	clusterMap, ownCell := s.config.Source.Map(), s.findOwnCell()
@@ -54,7 +59,7 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 	}
 	var otherCells []*clusterpb.Cell
 	for _, cell := range clusterMap.Cells {
-		if cell.Id != ownCell.Id && len(cell.NodeIds) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() }) {
+		if cell.Id != ownCell.Id && isCellUp(clusterMap, cell) {
 			otherCells = append(otherCells, cell)
 		}
 	}

@@ -2,6 +2,7 @@ package indexserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -28,6 +29,24 @@ func (s *Server) computeDeletionLimit() int64 {
 		return 0
 	}
 	return int64(max(s.config.Observer.BufferCapacity()/bufferShareDivisor, 1))
+}
+
+// refuseUndatedDeletions answers OVERLOADED to the deletions of a leader without the cluster time, and returns the shares
+// of the other mutations. The change log dates a deletion by its leader's time, and undelete selects by that date.
+func (s *Server) refuseUndatedDeletions(mutations []*indexpb.Mutation, shares []*rangeShare, response *indexpb.Response) []*rangeShare {
+	if s.config.IsTimeKnown == nil || s.config.IsTimeKnown() {
+		return shares
+	}
+	for _, share := range shares {
+		share.indexes = slices.DeleteFunc(share.indexes, func(i int) bool {
+			isRefused := isDeletion(mutations[i].Kind)
+			if isRefused {
+				response.Results[i].Status = indexpb.Status_OVERLOADED
+			}
+			return isRefused
+		})
+	}
+	return slices.DeleteFunc(shares, func(share *rangeShare) bool { return len(share.indexes) == 0 })
 }
 
 // weighMutations returns, by index, the bytes of existing rows that the mutations of shares add to the change log.

@@ -41,6 +41,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	}
 
 	shares = dropUnknownMutations(request.Mutations, shares, response)
+	shares = s.refuseUndatedDeletions(request.Mutations, shares, response)
 	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
 		s.countRequest(ctx, shares)
 	}

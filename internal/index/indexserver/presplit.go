@@ -3,6 +3,7 @@ package indexserver
 import (
 	"context"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
@@ -30,13 +31,18 @@ func (s *Server) startPresplit(active *activeRange, descriptor *replication.Desc
 }
 
 // followPredecessor takes one step toward the cell and leader of today's counterpart of the range,
-// unless the range has load of its own, by which it is balanced.
+// unless the range has load of its own, by which it is balanced. The cell must be one that balancing would accept.
 func (s *Server) followPredecessor(ctx context.Context, descriptor *replication.Descriptor, cellID, leaderID uint32) error {
 	if rates, _ := s.findActiveRange(descriptor).describe(); s.isRangeBusy(rates) {
 		return nil
 	}
 	if load := s.listLoads()[leaderID]; descriptor.CellId == cellID && load != nil && !load.DeclinesLeadership {
 		s.host.TransferLeadership(descriptor.GroupId, leaderID)
+	}
+	clusterMap := s.config.Source.Map()
+	cell := clusterMap.Cells[cellID]
+	if descriptor.CellId == cellID || !isCellUp(clusterMap, cell) || len(s.sampleCells(ctx, []*clusterpb.Cell{cell})) == 0 {
+		return nil
 	}
 	return s.move(ctx, descriptor, cellID)
 }

@@ -69,6 +69,15 @@ func (s *Source) ModifyHeader(modify func(*clusterpb.Header)) {
 	})
 }
 
+// MarkDown publishes a map in which nodeID is down.
+func (s *Source) MarkDown(nodeID uint32) {
+	s.publish(func(next *cluster.Map) {
+		next.Nodes = maps.Clone(next.Nodes)
+		next.Nodes[nodeID] = next.Nodes[nodeID].CloneVT()
+		next.Nodes[nodeID].Down = true
+	})
+}
+
 // AddGateway publishes a map with one more gateway.
 func (s *Source) AddGateway(nodeID uint32) {
 	s.publish(func(next *cluster.Map) {

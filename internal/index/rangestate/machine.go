@@ -8,10 +8,8 @@
 //  3. No mutation below the epoch floor takes effect, and the floor never falls (I4).
 //  4. Locators move between rows only inside one command, and never between keys (I5).
 //  5. A range creates no object in a bucket whose marker is not OPEN (I12).
-//  6. Rows depend only on the sequence of commands. The proposer alone reads the previous row of
-//     an unconditional mutation, to report released bytes; the other replicas only write.
-//  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version. Every
-//     replica reads the previous row there.
+//  6. Rows depend only on the sequence of commands. The proposer alone reports released bytes.
+//  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version.
 package rangestate
 
 import (
@@ -152,7 +150,12 @@ func (c *change) changeRows() (indexpb.Status, error) {
 	if status := c.applyTimeFloor(); status != indexpb.Status_OK {
 		return status, nil
 	}
+	if status, err := c.markProvisionalTime(); status != indexpb.Status_OK || err != nil {
+		return status, err
+	}
 	switch c.mutation.Kind {
+	case indexpb.Mutation_CONFIRM_TIME:
+		return c.confirmTime()
 	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE:
 		return c.putOrDeleteObject()
 	case indexpb.Mutation_REPLACE_METADATA:

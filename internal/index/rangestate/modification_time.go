@@ -15,7 +15,7 @@ const maxTimeFloorLead = time.Minute
 // Gateways read the cluster time before they commit, so a delayed commit can carry an older time
 // than the object that it replaces. The range keeps the latest second of all its objects, and
 // raises an older time to it. One floor for all keys also covers a key that was deleted and created
-// again, and needs no read of the previous row.
+// again.
 //
 // If the clocks of two sites were ahead, the floor must fall after their correction. A mutation
 // lowers it if its time is far older although its epoch is newer than that of every earlier object
@@ -31,6 +31,7 @@ func (c *change) applyTimeFloor() indexpb.Status {
 		floorMs = secondMs
 	}
 	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch {
+		floor.HasDeletion = floor.HasDeletion && floorMs == floor.TimeMs
 		floor.TimeMs = floorMs
 		floor.Epoch = max(floor.Epoch, mutation.Epoch)
 		c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(floor))

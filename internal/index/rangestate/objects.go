@@ -37,7 +37,7 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 			return indexpb.Status_OK, nil
 		}
 	}
-	c.batch.Set(rowKey, c.mutation.Row)
+	c.setObjectRow(c.mutation.Row)
 	return indexpb.Status_OK, nil
 }
 

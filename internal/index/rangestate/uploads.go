@@ -77,7 +77,7 @@ func (c *change) completeUpload() (indexpb.Status, error) {
 		return c.addVersion(indexpb.EncodeRow(&object), false, previous)
 	}
 	c.release(previous.GetLocators())
-	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
+	c.setObjectRow(indexpb.EncodeRow(&object))
 	return indexpb.Status_OK, nil
 }
 

@@ -27,7 +27,8 @@ func checkEncodedMutation(mutation *indexpb.Mutation, encoded []byte) error {
 	switch mutation.Kind {
 	case indexpb.Mutation_UNSPECIFIED, indexpb.Mutation_SPLIT, indexpb.Mutation_MOVE:
 		return fmt.Errorf("a command with a mutation of kind %v is %w", mutation.Kind, release.ErrUnknownEncoding)
-	case indexpb.Mutation_PUT, indexpb.Mutation_COMPLETE_UPLOAD, indexpb.Mutation_REPLACE_METADATA, indexpb.Mutation_RESTORE_VERSION:
+	case indexpb.Mutation_PUT, indexpb.Mutation_COMPLETE_UPLOAD, indexpb.Mutation_REPLACE_METADATA, indexpb.Mutation_RESTORE_VERSION,
+		indexpb.Mutation_CONFIRM_TIME:
 		rowType = (*indexpb.Object)(nil)
 	case indexpb.Mutation_DELETE, indexpb.Mutation_EXPIRE:
 		if len(mutation.Row) == 0 {

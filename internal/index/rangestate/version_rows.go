@@ -69,6 +69,7 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 	if bound, found := bounds[string(c.mutation.Key)]; found {
 		bounds[string(c.mutation.Key)] = max(bound, version.VersionNumber)
 	}
+	version.HasProvisionalTime = false // Only a current object can be confirmed.
 	c.batch.Set(makeHistoryKey(c.mutation.Key, version.VersionNumber), indexpb.EncodeRow(version))
 	target := indexpb.EncodeRow(&indexpb.VersionNumber{Number: version.VersionNumber})
 	for _, rowKey := range listLookupKeys(c.mutation.Key, version) {
@@ -80,6 +81,7 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 // It first writes the row again, so that undelete finds the value in the change log and needs no earlier state.
 func (c *change) deleteVersionRow(rowKey []byte, version *indexpb.Object) {
 	if version != nil {
+		c.recordDeletedTime(version)
 		c.batch.Set(rowKey, indexpb.EncodeRow(version))
 	}
 	c.batch.Delete(rowKey)

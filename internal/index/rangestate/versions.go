@@ -70,7 +70,7 @@ func (c *change) configureBucket() indexpb.Status {
 	return indexpb.Status_OK
 }
 
-// setObjectRow is the only way in which a key of a versioned bucket gains an object row.
+// setObjectRow is the only way in which a key gains an object row.
 func (c *change) setObjectRow(row []byte) {
 	state := &c.machine.versions
 	if state.writtenKeyHashes == nil {
@@ -80,7 +80,7 @@ func (c *change) setObjectRow(row []byte) {
 	c.batch.Set(c.makeObjectKey(), row)
 }
 
-// loadReplacedObject is loadObject for a key of a versioned bucket that is probably new. A key that
+// loadReplacedObject is loadObject for a key that is probably new. A key that
 // had no object row before the batch, and has gained none in it, has none: that needs no indexed batch.
 func (c *change) loadReplacedObject() (*indexpb.Object, error) {
 	state := &c.machine.versions

@@ -1,0 +1,59 @@
+package rangestate
+
+import "github.com/tristore/tristore/internal/index/indexpb"
+
+// An object's time is chosen before its commit, which can stall while reads still return its predecessor. If both have the
+// same second, clients would then take one for the other. Such a time is therefore provisional: no date condition matches it,
+// until the writer has replaced it with a time from after the commit.
+
+// markProvisionalTime sets has_provisional_time in the mutation's object, if the key may have had another object of its second.
+// It follows applyTimeFloor, so that second is the floor's.
+func (c *change) markProvisionalTime() (indexpb.Status, error) {
+	mutation := c.mutation
+	writesObject := mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_COMPLETE_UPLOAD || mutation.Kind == indexpb.Mutation_REPLACE_METADATA
+	if !mutation.TracksProvisionalTime || !writesObject || mutation.ModifiedMs == 0 {
+		return indexpb.Status_OK, nil
+	}
+	if !c.machine.timeFloor.HasDeletion {
+		if previous, err := c.loadReplacedObject(); !c.isInFloorSecond(previous) {
+			return indexpb.Status_OK, err
+		}
+	}
+	var object indexpb.Object
+	if indexpb.DecodeRow(mutation.Row, &object) != nil {
+		return indexpb.Status_INVALID, nil
+	}
+	object.HasProvisionalTime = true
+	mutation.Row = indexpb.EncodeRow(&object)
+	c.result.Details = &indexpb.Details{ModifiedMs: object.ModifiedMs, HasProvisionalTime: true}
+	return indexpb.Status_OK, nil
+}
+
+func (c *change) isInFloorSecond(object *indexpb.Object) bool {
+	return object != nil && object.ModifiedMs/1000 == c.machine.timeFloor.TimeMs/1000
+}
+
+// recordDeletedTime notes that an object of the floor's second leaves no row for markProvisionalTime.
+func (c *change) recordDeletedTime(deleted *indexpb.Object) {
+	if c.mutation.TracksProvisionalTime && !c.machine.timeFloor.HasDeletion && c.isInFloorSecond(deleted) && !deleted.IsDeleteMarker {
+		c.machine.timeFloor.HasDeletion = true
+		c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(&c.machine.timeFloor))
+	}
+}
+
+// confirmTime gives the mutation's time to the key's object, if that is the mutation's version and has a provisional time.
+func (c *change) confirmTime() (indexpb.Status, error) {
+	var confirmed indexpb.Object
+	if indexpb.DecodeRow(c.mutation.Row, &confirmed) != nil {
+		return indexpb.Status_INVALID, nil
+	}
+	current, err := loadObject(c.batch, c.mutation.Key)
+	// A change of the tags increments metadata_version_id, and a copy onto itself draws a random one.
+	const maxTagChangeCount = 1 << 16
+	if !current.GetHasProvisionalTime() || current.VersionId != confirmed.VersionId || current.MetadataVersionId-confirmed.MetadataVersionId > maxTagChangeCount {
+		return indexpb.Status_CONDITION_FAILED, err
+	}
+	current.ModifiedMs, current.HasProvisionalTime = max(current.ModifiedMs, confirmed.ModifiedMs), false
+	c.setObjectRow(indexpb.EncodeRow(current))
+	return indexpb.Status_OK, nil
+}
