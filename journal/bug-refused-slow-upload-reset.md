@@ -14,12 +14,12 @@ A closing connection discarded input for 2 s, whatever the progress of the clien
 
 ## Fix
 
-The 2 s are renewed while the client sends at the minimum rate, up to 16 MiB. The connection still counts against its limit. It is not renewed during a shutdown, while more than half of the 256 slots for refusals are in use, or if it holds an admitted slot of a full server. In those cases, and with a larger body, the client is still reset.
+The 2 s are renewed while the client sends at the minimum rate. A first limit of 16 MiB still reset videos. The connection still counts against its limit. It is not renewed during a shutdown, while more than half of the 256 slots for refusals are in use, or if it holds an admitted slot of a full server. In those cases the client is still reset.
 
 ## Test
 
-`TestRefusedUploadIsDiscardedWhileItProgresses`. `TestScript/refused_large_upload_gets_reset` is expected to fail.
+`TestRefusedUploadIsDiscardedWhileItProgresses`.
 
 ## Cost
 
-A refused upload can hold its connection for as long as an accepted one of 16 MiB.
+A refused upload can hold its connection for as long as an accepted one.

@@ -25,8 +25,6 @@ const (
 	// lingerTimeout is how long a closing connection discards input at least. Closing a socket with unread
 	// input resets the connection, which can destroy the response before the client reads it.
 	lingerTimeout = 2 * time.Second
-	// maxLingerBytes is the discarded input after which lingerTimeout is not renewed.
-	maxLingerBytes = 16 << 20
 	// refusedHeadTimeout replaces Options.HeadTimeout above the connection limit, where other connections wait for their turn.
 	refusedHeadTimeout = 2 * time.Second
 	// maxUnsentBytes bounds the kernel memory of a connection with a slow reader.
@@ -192,11 +190,10 @@ func (c *connection) linger() {
 	if !canHalfClose || halfCloser.CloseWrite() != nil {
 		return
 	}
-	for discardedBytes := int64(0); ; {
+	for {
 		c.stream.limitReadTime(lingerTimeout)
 		byteCount, err := io.Copy(io.Discard, &c.stream)
-		discardedBytes += byteCount
-		if !errors.Is(err, os.ErrDeadlineExceeded) || discardedBytes > maxLingerBytes {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 		if c.stream.computeTransferTime(int(byteCount)) < lingerTimeout || c.server.needsSlot(c) {

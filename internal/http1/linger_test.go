@@ -24,7 +24,7 @@ func TestRefusedUploadIsDiscardedWhileItProgresses(t *testing.T) {
 		"refused by the handler":       {writeBytes: 1000},
 		"refused by the limit":         {earlierCount: 2, writeBytes: 1000},
 		"below the minimum rate":       {writeBytes: 10, expectsReset: true},
-		"above maxLingerBytes":         {writeBytes: 1 << 20, expectsReset: true},
+		"a video":                      {writeBytes: 1 << 20},
 		"its admitted slot is needed":  {laterCount: 1, writeBytes: 1000, expectsReset: true},
 		"few slots for refusals exist": {earlierCount: 2, laterCount: maxRefusingConnections / 2, writeBytes: 1000, expectsReset: true},
 		"shutdown":                     {isStopping: true, writeBytes: 1000, expectsReset: true},
