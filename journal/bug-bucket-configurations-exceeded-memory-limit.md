@@ -21,14 +21,14 @@ no bytes to them still succeed.
 The first attempt allowed 1/16 of the whole limit. With those 8 MiB, the nodes still peaked at 118 to 133 MiB.
 
 With 2 MiB, eight nodes peak at 82 to 91 MiB. The gateway that parses all 500 documents still peaked at 130 and 131 MiB
-in two runs, about as with 8 MiB. That remains open. The likely cause, not measured, is garbage up to the runtime's soft
-limit of 85%, plus the pages of the executable.
+in two runs, about as with 8 MiB. The runtime's soft limit of 85% left only 19 MiB for the pages of the executable.
+It now leaves at least 40 MiB, and that gateway peaked at 111 MiB.
 
 ## Test
 
-`TestBucketConfigurationsAreLimitedByMemory` fails without the fix.
+`TestBucketConfigurationsAreLimitedByMemory` and `TestHeapLimitLeavesRoomForTheExecutable` fail without the fix.
 
 ## Cost
 
-Gateways with less than 608 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
+A node with less than 267 MiB collects garbage more often. Gateways with less than 608 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
 can still accept too much for a node with little.

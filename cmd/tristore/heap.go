@@ -27,9 +27,8 @@ func applyCgroupLimit(memoryLimit config.Size, logger *slog.Logger) config.Size 
 // configureHeap lets the heap use the node's memory before it collects: every collection empties
 // buffer pools. GOGC and GOMEMLIMIT take precedence.
 func configureHeap(memoryLimit config.Size) {
-	// The rest covers the executable's pages and the runtime's overshoot.
-	const heapPercent, growthPercent = 85, 300
-	heapBytes := int64(memoryLimit) / 100 * heapPercent
+	const growthPercent = 300
+	heapBytes := computeHeapLimit(memoryLimit)
 	adviseHugePages(min(heapBytes, maxHugePageHeapBytes))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
@@ -37,6 +36,12 @@ func configureHeap(memoryLimit config.Size) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
+}
+
+// computeHeapLimit leaves room for the executable's pages, which do not shrink with memoryLimit, and for the runtime's overshoot.
+func computeHeapLimit(memoryLimit config.Size) int64 {
+	const heapPercent, minReservedBytes = 85, 40 << 20
+	return min(int64(memoryLimit)/100*heapPercent, int64(memoryLimit)-minReservedBytes)
 }
 
 // adviseHugePages makes the next byteCount bytes of the heap eligible for transparent huge pages on a

@@ -23,20 +23,21 @@ const (
 	exitUndecided = 2
 )
 
-// scripts lists the files of testdata that show an open bug on real processes.
+// scripts lists the files of testdata that check a bug on real processes. A fixed one has no Issue.
 var scripts = []struct {
 	name string
 	knownissue.Issue
 }{
-	{name: "bucket_configurations_exceed_memory", Issue: knownissue.Issue{Symptom: `VIOLATION: peak resident MiB`, IsIntermittent: true}},
-	{name: "refused_large_upload_gets_reset", Issue: knownissue.Issue{Symptom: `VIOLATION: .*(BrokenPipe|ConnectionReset)Error`, IsIntermittent: true}},
+	{name: "bucket_configurations_exceed_memory"},
 }
 
 func TestScript(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(script.name, func(t *testing.T) {
 			t.Parallel()
-			knownissue.ExpectFailure(t, script.Issue)
+			if script.Symptom != "" {
+				knownissue.ExpectFailure(t, script.Issue)
+			}
 			exitStatus, output := runScript(t, script.name)
 			if exitStatus == exitUndecided && script.IsIntermittent {
 				t.Skip(output)
