@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// MinKeyByte is the lowest first byte of a caller's key. The ledger uses the keys below it.
+// MinKeyByte is the lowest first byte of a caller's key. The ledger and the fingerprints use the keys below it.
 const MinKeyByte = 0x01
 
 // Ingestions have their own key, because Pebble blocks all commits while it ingests a table that

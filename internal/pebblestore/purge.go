@@ -151,12 +151,9 @@ func (s *Store) selectUnretiredFiles(names []string) ([]string, error) {
 	for _, name := range names {
 		isCandidate[name] = true
 	}
-	tables, err := s.listTables()
-	for _, table := range tables {
-		delete(isCandidate, table.BackingSSTNum.String()+tableSuffix)
-	}
+	liveNames, err := listTableNames(s.database)
 	existing, listErr := s.fs.List(s.joinPath(databaseDirectory))
-	return slices.DeleteFunc(existing, func(name string) bool { return !isCandidate[name] }), errors.Join(err, listErr, s.Err())
+	return slices.DeleteFunc(existing, func(name string) bool { return !isCandidate[name] || liveNames[name] }), errors.Join(err, listErr, s.Err())
 }
 
 // removeEarlierManifests removes those of names that precede the current MANIFEST. Pebble would keep one.

@@ -6,6 +6,7 @@
 //  2. A corrupt database is moved aside, and the next Open starts an empty one. Only the caller has it deleted.
 //  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
 //  4. A sync is acknowledged only if a restart would find its bytes. A change of any other file fails the store.
+//  5. A database with a table that was exchanged for another valid one is corrupt.
 package pebblestore
 
 import (
@@ -17,12 +18,15 @@ import (
 	"math"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -51,6 +55,7 @@ type Config struct {
 type Store struct {
 	config        *Config
 	fs            *failStopFS
+	fingerprints  *fingerprintFS
 	tracking      *trackingFS
 	pinned        *pinnedFS
 	options       *pebble.Options
@@ -84,7 +89,8 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	s := &Store{config: config, failure: newFailureLatch()}
 	s.pinned = &pinnedFS{FS: config.FS, failure: s.failure, lockPath: config.FS.PathJoin(config.Directory, databaseDirectory, "LOCK")}
 	s.tracking = newTrackingFS(s.pinned, s.failure)
-	s.fs = &failStopFS{FS: s.tracking, failure: s.failure}
+	s.fingerprints = &fingerprintFS{FS: s.tracking}
+	s.fs = &failStopFS{FS: s.fingerprints, failure: s.failure}
 	s.options = s.makeOptions()
 	err := s.checkLedger()
 	if err == nil {
@@ -113,6 +119,7 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 		return nil, errors.Join(err, s.database.Close())
 	}
 	s.checkDrive()
+	s.checkTables()
 	return s, nil
 }
 
@@ -133,7 +140,9 @@ func (s *Store) checkLedger() error {
 	if err != nil {
 		return err
 	}
-	_, err = new(ledger).load(database)
+	if _, err = new(ledger).load(database); err == nil {
+		err = s.loadFingerprints(database)
+	}
 	return errors.Join(err, database.Close(), s.Err())
 }
 
@@ -279,6 +288,7 @@ func (s *Store) Sync() error {
 
 // Close closes the database. A corrupt one is moved aside, so that the next open starts empty.
 func (s *Store) Close() error {
+	s.checkTables()
 	cause := s.failure.get()
 	err := s.database.Close()
 	if errors.Is(cause, ErrCorrupt) {
@@ -292,6 +302,13 @@ func (s *Store) Close() error {
 
 // MonitorDrive checks the drive, and whether compactions keep up, until ctx ends.
 func (s *Store) MonitorDrive(ctx context.Context) {
+	var tableChecks sync.WaitGroup // A slow read of a table must not delay the other checks.
+	defer tableChecks.Wait()
+	tableChecks.Go(func() {
+		for timing.Sleep(ctx, driveCheckInterval) {
+			s.checkTables()
+		}
+	})
 	ticker := time.NewTicker(driveCheckInterval)
 	defer ticker.Stop()
 	defer s.writeStall.set(false)
@@ -317,5 +334,14 @@ func (s *Store) checkDrive() {
 	s.tracking.checkNextFiles()
 	if s.checkWAL() == nil {
 		s.measureSpace()
+	}
+}
+
+func (s *Store) checkTables() {
+	if s.Err() != nil {
+		return
+	}
+	if err := s.updateFingerprints(); err != nil {
+		s.failure.set(fmt.Errorf("update the fingerprints of tables: %w", err))
 	}
 }
