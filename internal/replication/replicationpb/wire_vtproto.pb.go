@@ -80,6 +80,7 @@ func (m *Liveness) CloneVT() *Liveness {
 	r.EchoTimeNanoseconds = m.EchoTimeNanoseconds
 	r.Evidence = m.Evidence.CloneVT()
 	r.JitterNanoseconds = m.JitterNanoseconds
+	r.IsSpaceLow = m.IsSpaceLow
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -339,6 +340,9 @@ func (this *Liveness) EqualVT(that *Liveness) bool {
 		return false
 	}
 	if this.JitterNanoseconds != that.JitterNanoseconds {
+		return false
+	}
+	if this.IsSpaceLow != that.IsSpaceLow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -730,6 +734,16 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSpaceLow {
+		i--
+		if m.IsSpaceLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.JitterNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JitterNanoseconds))
@@ -1327,6 +1341,9 @@ func (m *Liveness) SizeVT() (n int) {
 	}
 	if m.JitterNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JitterNanoseconds))
+	}
+	if m.IsSpaceLow {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2034,6 +2051,26 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpaceLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
