@@ -111,8 +111,8 @@ them over unflushed rows. Three alternating runs of a temporary test:
 
 The cost is one flush for each large snapshot, for which only that replica waits, and 27% more compaction at this rate of snapshots.
 
-Not fixed: `Open` still waits for the flush of a queued ingestion that it finds in a WAL. Only earlier releases write those, so it
-takes a failure or a damaged table in the first start after an upgrade. Pebble has no hook that ends that wait.
+`Open` still waits for the flush of a queued ingestion that it finds in a WAL. Only earlier releases write those, so it
+takes a failure or a damaged table in the first start after an upgrade. Pebble has no hook that ends that wait, so [the flush is made to succeed](bug-first-start-repeats-a-flush.md).
 
 The crash test injects `EIO` again, beside the kills, and now also into reads. That, and the review of the markers, found:
 

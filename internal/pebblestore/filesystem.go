@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
 )
@@ -41,6 +43,8 @@ type failStopFS struct {
 	failure *failureLatch
 	// unrecyclableNames are the files whose contents must not survive in a new WAL.
 	unrecyclableNames atomic.Pointer[[]string]
+	// servesEmptyTables is set once a background job has failed the store during pebble.Open.
+	servesEmptyTables atomic.Bool
 }
 
 // mutate runs operation unless the store has failed.
@@ -73,6 +77,19 @@ func newEmptyFile() (vfs.File, error) {
 	return vfs.NewMem().Create("empty", vfs.WriteCategoryUnspecified)
 }
 
+// newEmptyTable returns a valid table in memory.
+func newEmptyTable() (vfs.File, error) {
+	memory := vfs.NewMem()
+	file, err := memory.Create("empty", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{}).Close(); err != nil {
+		return nil, err
+	}
+	return memory.Open("empty")
+}
+
 // Create syncs the directory before and after it creates a marker. Pebble creates a MANIFEST, creates
 // its marker and removes the previous marker with no directory sync in between, so a power loss could
 // leave a marker without its MANIFEST, or no marker.
@@ -101,9 +118,15 @@ func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 // Open fails the store on an I/O error, because Pebble retries a failed compaction without a delay.
 // An OPTIONS file reads as empty: it has no checksum, Pebble refuses a store if some of its values are
 // damaged, and those never change.
+//
+// pebble.Open repeats the flush of a queued ingestion, which reads tables, until it succeeds. After a failed attempt it
+// therefore gets empty tables. No caller sees their rows, because the store is not returned.
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), optionsPrefix) {
 		return newEmptyFile()
+	}
+	if fs.servesEmptyTables.Load() && strings.HasSuffix(name, tableSuffix) {
+		return newEmptyTable()
 	}
 	file, err := fs.FS.Open(name, options...)
 	if err != nil {

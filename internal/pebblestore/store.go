@@ -35,6 +35,8 @@ const (
 	snapshotDirectory = "incoming"
 
 	driveCheckInterval = time.Second
+	// flushRetryDelay separates the attempts of pebble.Open to flush a queued ingestion.
+	flushRetryDelay = 10 * time.Millisecond
 )
 
 // ErrCorrupt reports that the store holds damaged data. The next Open moves it aside and starts empty.
@@ -65,6 +67,8 @@ type Store struct {
 	space         atomic.Pointer[Space]
 	writeStall    writeStall
 	ledger        ledger
+	// isOpening is set during the pebble.Open that can write.
+	isOpening atomic.Bool
 	// storeBytes belongs to MonitorDrive.
 	storeBytes uint64
 }
@@ -98,7 +102,9 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	}
 	if err == nil {
 		s.options.Experimental.CompactionScheduler = newCompactionScheduler(s.failure)
+		s.isOpening.Store(true)
 		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
+		s.isOpening.Store(false)
 	}
 	if err != nil {
 		if cause := s.failure.get(); cause != nil {
@@ -196,7 +202,13 @@ func (s *Store) makeOptions() *pebble.Options {
 	options.MaxManifestFileSize = 1
 	options.EventListener = &pebble.EventListener{
 		// Pebble repeats a failed flush or compaction at once, without a limit.
-		BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },
+		BackgroundError: func(err error) {
+			s.failure.set(fmt.Errorf("background job of Pebble: %w", err))
+			if s.isOpening.Load() { // The listener holds Pebble's mutex, for which no commit waits yet.
+				s.fs.servesEmptyTables.Store(true)
+				time.Sleep(flushRetryDelay)
+			}
+		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			s.failure.set(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},

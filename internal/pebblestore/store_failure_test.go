@@ -2,10 +2,14 @@ package pebblestore
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,8 +17,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // injectingFS also injects errors into recycled WALs, whose files errorfs does not wrap.
@@ -218,4 +227,105 @@ func TestFailedStoreDoesNotRepeatCompactionsBeforeClose(t *testing.T) {
 		}
 		image.requireNoError(opened.Close())
 	})
+}
+
+func cloneDisk(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+// makeDiskWithQueuedIngestion returns a store as release 0.1.0 could leave it. Its WAL has rows, and then an
+// ingestion inside their span and inside that of the only table.
+func makeDiskWithQueuedIngestion(image *storeImage) *vfs.MemFS {
+	disk, flushResumed := vfs.NewCrashableMem(), make(chan struct{})
+	var isArmed atomic.Bool
+	config := image.config
+	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isArmed.Load() && operation.Kind == errorfs.OpCreate && path.Ext(operation.Path) == tableSuffix {
+			<-flushResumed
+		}
+		return nil
+	}))
+	options := MakeOptions(config)
+	options.Logger = pebbleLogger{slog.New(slog.DiscardHandler), newFailureLatch()}
+	options.EnsureDefaults()
+	database, err := pebble.Open(testDatabasePath, options)
+	image.requireNoError(err)
+	image.requireNoError(database.Set([]byte("x"), nil, nil), database.Set([]byte("z"), nil, nil), database.Flush())
+	isArmed.Store(true)
+	for _, key := range []string{string([]byte{MinKeyByte}), "m", "n"} {
+		image.requireNoError(database.Set([]byte(key), binary.BigEndian.AppendUint64(nil, image.storeID), pebble.Sync))
+	}
+	var paths []string
+	for _, key := range []string{"m", "y"} {
+		paths = append(paths, "/"+key+tableSuffix)
+		file, err := disk.Create(paths[len(paths)-1], vfs.WriteCategoryUnspecified)
+		image.requireNoError(err)
+		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, database.TableFormat()))
+		image.requireNoError(writer.Set([]byte(key), nil), writer.Close())
+	}
+	image.requireNoError(database.Ingest(context.Background(), paths))
+	crashed := cloneDisk(disk)
+	close(flushResumed)
+	image.requireNoError(database.Close())
+	return crashed
+}
+
+func TestStartWithAQueuedIngestionReturnsAfterIOErrors(t *testing.T) {
+	const maxOperationCount = 2000
+	image := newStoreImage(t)
+	original := makeDiskWithQueuedIngestion(image)
+	for _, errorDuration := range []time.Duration{0, 3 * flushRetryDelay} {
+		for firstIndex, wasInjected := int64(1), true; wasInjected; firstIndex++ {
+			disk := cloneDisk(original)
+			var operationCount atomic.Int64
+			var endTime atomic.Pointer[time.Time]
+			description := fmt.Sprintf("the start with errors for %v from operation %d", errorDuration, firstIndex)
+			_ = requireReturn(t, description, func() error {
+				opened, err := image.open(injectErrors(disk, func(errorfs.Op) error {
+					if operationCount.Add(1) == firstIndex {
+						endTime.Store(new(time.Now().Add(errorDuration)))
+						return syscall.EIO
+					}
+					if end := endTime.Load(); end != nil && time.Now().Before(*end) {
+						return syscall.EIO
+					}
+					return nil
+				}))
+				if err != nil {
+					return err
+				}
+				return opened.Close()
+			})
+			wasInjected = operationCount.Load() >= firstIndex
+			opened, err := image.open(disk)
+			image.requireNoError(err)
+			if opened.id != image.storeID || operationCount.Load() > maxOperationCount {
+				t.Errorf("%s left store %x after %d operations, expected store %x", description, opened.id, operationCount.Load(), image.storeID)
+			}
+			image.requireNoError(opened.Close())
+		}
+	}
+}
+
+func TestStartWithAQueuedIngestionOverADamagedTableReturns(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the start has not returned`})
+	image := newStoreImage(t)
+	disk := makeDiskWithQueuedIngestion(image)
+	names, err := disk.List(testDatabasePath)
+	image.requireNoError(err)
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != tableSuffix })
+	file, err := disk.OpenReadWrite(path.Join(testDatabasePath, slices.Min(names)), vfs.WriteCategoryUnspecified)
+	image.requireNoError(err)
+	_, err = file.WriteAt([]byte("damage"), 0)
+	image.requireNoError(err, file.Close())
+	result := make(chan error, 1)
+	go func() {
+		_, err := image.open(disk)
+		result <- err
+	}()
+	select {
+	case <-result:
+	case <-time.After(5 * time.Second):
+		t.Fatal("the start has not returned")
+	}
 }

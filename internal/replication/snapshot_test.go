@@ -165,3 +165,17 @@ func TestLostChecksumResultIsRequestedAgain(t *testing.T) {
 		requireEqual(t, "matching node count", len(report.MatchingNodeIDs), 9)
 	})
 }
+
+// Only its leader updates a replica, so the leadership must move once the quorum needs the voter.
+func TestVoterBehindAFailedLinkGetsASnapshotWhenItIsNeeded(t *testing.T) {
+	runCluster(t, clusterOptions{maxLogBytes: 8 << 10}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.Network.Partition([]uint32{1}, []uint32{5})
+		c.putMany("filler", 20, 2000)
+		time.Sleep(evidenceDelay)
+		c.Crash(append(listSiteNodes(2), 4)...)
+		c.put("key", "committed")
+		c.requireValue("key", "committed")
+		requireEqual(t, "installed snapshots", c.sumMetric("installed_snapshots_total", 5), 1)
+	})
+}
