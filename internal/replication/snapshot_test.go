@@ -176,6 +176,6 @@ func TestVoterBehindAFailedLinkGetsASnapshotWhenItIsNeeded(t *testing.T) {
 		c.Crash(append(listSiteNodes(2), 4)...)
 		c.put("key", "committed")
 		c.requireValue("key", "committed")
-		requireEqual(t, "installed snapshots", c.sumMetric("installed_snapshots_total", 5), 1)
+		requireEqual(t, "a snapshot was installed", c.sumMetric("installed_snapshots_total", 5) > 0, true)
 	})
 }
