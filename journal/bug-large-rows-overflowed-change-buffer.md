@@ -16,6 +16,7 @@ The admission counted deletions, not bytes, and ignored the other mutations that
 
 The leader reads the rows that a mutation will write again or delete, and admits a twelfth of the buffer at a time. That covers lifecycle rules, relocations and uploads too.
 One large batch does not count against the buffer, because a single mutation cannot be divided.
+A small deletion weighs its real bytes, so a small buffer admits more of them than the former count. No step starts after half of the request's time, and an ambiguous small deletion is not delayed.
 
 A backlog counts as stalled only if its batches older than 10 s are a backlog by themselves. Any progress was rejected as the criterion: that of
 other stores would block the deletions of a store whose own log is stalled.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -60,4 +61,21 @@ func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists b
 		return true, nil
 	}
 	return false, err
+}
+
+// ReadVersioning returns the latest versioning state that any range of a bucket enforces. It needs release.Release040.
+func (c *Client) ReadVersioning(ctx context.Context, bucketID uint64) (clusterpb.Versioning, error) {
+	var mutex sync.Mutex
+	var latest *indexpb.BucketConfiguration
+	err := c.visitRanges(ctx, indexkey.BucketSpan(bucketID), func(ctx context.Context, key []byte) ([]byte, error) {
+		result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key, IncludesConfiguration: true})
+		configuration := result.GetDetails().GetConfiguration()
+		mutex.Lock()
+		defer mutex.Unlock()
+		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF && configuration.Version > latest.GetVersion() {
+			latest = configuration
+		}
+		return result.GetDetails().GetNextKey(), err
+	})
+	return latest.GetVersioning(), err
 }

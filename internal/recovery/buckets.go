@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -79,6 +80,7 @@ func (c *Client) finishReconciliation(ctx context.Context, incarnation uint64) e
 
 // reconfigureBuckets makes the ranges of a recovered cluster enforce the versioning states and lifecycle rules
 // that control reports. Each store has its own recovery point, so either may have lost the latest change.
+// Versioning cannot be turned off, so control adopts the state of the ranges if it has none.
 func (c *Client) reconfigureBuckets(ctx context.Context) error {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
@@ -86,10 +88,20 @@ func (c *Client) reconfigureBuckets(ctx context.Context) error {
 	}
 	store := object.NewStore(object.Config{Buckets: c.control, Index: c.index, WaitForTime: c.control.WaitForTime})
 	for _, bucket := range clusterMap.Buckets {
-		if bucket.ConfigurationVersion == 0 || bucket.State == clusterpb.Bucket_DELETED {
+		if bucket.State == clusterpb.Bucket_DELETED {
 			continue
 		}
-		if err := store.ConfigureBucket(ctx, bucket.Id, func(*clusterpb.Bucket) {}); err != nil {
+		versioning := bucket.Versioning
+		if versioning == clusterpb.Versioning_VERSIONING_OFF && clusterMap.Supports(release.Release040) {
+			if versioning, err = c.index.ReadVersioning(ctx, bucket.Id); err != nil {
+				return fmt.Errorf("read the versioning state of bucket %q from its ranges: %w", bucket.Name, err)
+			}
+		}
+		if bucket.ConfigurationVersion == 0 && versioning == clusterpb.Versioning_VERSIONING_OFF {
+			continue
+		}
+		adoptVersioning := func(current *clusterpb.Bucket) { current.Versioning = cmp.Or(current.Versioning, versioning) }
+		if err := store.ConfigureBucket(ctx, bucket.Id, adoptVersioning); err != nil {
 			return fmt.Errorf("apply the versioning state and lifecycle rules of bucket %q: %w", bucket.Name, err)
 		}
 	}

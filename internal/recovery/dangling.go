@@ -28,14 +28,22 @@ type DanglingKey struct {
 	Key    string `json:"key"`
 }
 
-// reportDanglingKeys audits the whole index. The recovered rows can precede the deletion of their extents, and so can the
+// reportDanglingKeys audits the whole index, and repairs what it can. The recovered rows can precede the deletion of their extents, and so can the
 // extent table, so the shard files decide whether an extent exists.
 func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 	isDeleted, uncheckedGroupCount, err := c.findExtentsWithoutFiles(ctx)
 	if err != nil {
 		return fmt.Errorf("compare the extent table with the drives: %w", err)
 	}
-	entries, err := audit.ListDangling(ctx, c.index, filteredTable{c.control, isDeleted})
+	table := filteredTable{c.control, isDeleted}
+	entries, err := audit.ListDangling(ctx, c.index, table)
+	if err == nil && len(entries) > 0 {
+		c.reportProgress("%d records are in deleted extents; searching for their repacked copies", len(entries))
+		if err := c.relocateToRepackedCopies(ctx, entries, isDeleted); err != nil {
+			return fmt.Errorf("repeat the lost relocations: %w", err)
+		}
+		entries, err = audit.ListDangling(ctx, c.index, table)
+	}
 	if err != nil {
 		return fmt.Errorf("audit the index: %w", err)
 	}

@@ -143,8 +143,9 @@ func (h *history) findBases(keys *backuppb.KeySpan) []*recoverypb.Base {
 }
 
 // isBatchReplayed reports whether the batch that ends at position and newestMs follows base, or is too recent to be skipped.
-func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestMs int64) bool {
-	return position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs
+// mapVersion is that of its change set.
+func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestMs int64, mapVersion uint64) bool {
+	return mapVersion >= base.ForkVersion && (position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs)
 }
 
 func (h *history) addChangeSet(message []byte) error {
@@ -157,17 +158,20 @@ func (h *history) addChangeSet(message []byte) error {
 	defer writes.Close()
 	for _, batch := range set.Batches {
 		newestMs := batch.FindNewestTimeMs()
-		if !slices.ContainsFunc(h.findBases(batch.Span), func(base *recoverypb.Base) bool { return isBatchReplayed(base, batch.Position, newestMs) }) {
+		isReplayed := func(base *recoverypb.Base) bool {
+			return isBatchReplayed(base, batch.Position, newestMs, set.MapVersion)
+		}
+		if !slices.ContainsFunc(h.findBases(batch.Span), isReplayed) {
 			continue
 		}
-		if err := h.addBatch(writes, batch); err != nil {
+		if err := h.addBatch(writes, batch, set.MapVersion); err != nil {
 			return err
 		}
 	}
 	return h.scratch.Commit(writes, pebble.NoSync)
 }
 
-func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) error {
+func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, mapVersion uint64) error {
 	var changes []replication.Change
 	err := backup.VisitChanges(batch.Changes, func(change replication.Change) error {
 		changes = append(changes, change)
@@ -181,7 +185,7 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) er
 			continue
 		}
 		spanIndex := sort.Search(len(h.rowSpans), func(index int) bool { return bytes.Compare(change.Key, h.rowSpans[index].End) < 0 })
-		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !isBatchReplayed(h.rowSpans[spanIndex].base, batch.Position, newestMs) {
+		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !isBatchReplayed(h.rowSpans[spanIndex].base, batch.Position, newestMs, mapVersion) {
 			continue
 		}
 		key = append(appendEscapedKey(key[:0], change.Key), 0, 1)

@@ -36,6 +36,9 @@ func (h *history) addLinks(set *backuppb.ChangeSet) {
 	for _, link := range set.Links {
 		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
 		for _, base := range h.findBases(link.Span) {
+			if set.MapVersion < base.ForkVersion {
+				continue
+			}
 			kept := link
 			if !link.Last.IsAfter(base.Position) { // The base has its changes, so only its time matters.
 				kept = &backuppb.Link{Span: link.Span, CompleteMs: link.CompleteMs}

@@ -116,7 +116,25 @@ func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manife
 			bases = append(bases, replacements...)
 		}
 	}
+	for _, base := range bases {
+		base.ForkVersion = findForkVersion(base, manifests)
+	}
 	return bases, nil
+}
+
+// findForkVersion returns the last fork after which every key of base has a checkpoint that base includes, or zero.
+func findForkVersion(base *recoverypb.Base, manifests []*backuppb.Manifest) uint64 {
+	if base.Checkpoint != nil {
+		return base.Checkpoint.ForkVersion
+	}
+	included := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
+		return !manifest.Span.Overlaps(base.Span) || manifest.Position.IsAfter(base.Position)
+	})
+	var versions []uint64
+	for _, assignment := range backup.AssignKeys(base.Span, included, (*backuppb.Manifest).GetSpan) {
+		versions = append(versions, assignment.Candidate.GetForkVersion())
+	}
+	return slices.Min(versions)
 }
 
 // assignBases gives each key of spans the first of candidates that contains it.

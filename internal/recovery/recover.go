@@ -144,12 +144,13 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err := c.reconfigureBuckets(ctx); err != nil {
 		return report, err
 	}
-	if err := c.finishReconciliation(ctx, clusterMap.Header.RecoveryIncarnation); err != nil {
-		return report, err
-	}
-	// The audit precedes the checkpoints, which a full cluster cannot write until it is released.
+	// The audit precedes the release, which ends the copies that it needs, and the checkpoints, which a full cluster
+	// cannot write until it is released.
 	const auditStep = "the cluster serves again; searching the index for objects whose data is deleted"
 	if err := c.runStep(func() string { return auditStep }, func() error { return c.reportDanglingKeys(ctx, &report) }); err != nil {
+		return report, err
+	}
+	if err := c.finishReconciliation(ctx, clusterMap.Header.RecoveryIncarnation); err != nil {
 		return report, err
 	}
 	const lastStep = "the cluster serves again; waiting for the first checkpoints of the recovered groups"

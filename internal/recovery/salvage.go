@@ -47,7 +47,7 @@ func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []
 	if err != nil {
 		return nil, 0, err
 	}
-	extentReader := reader.New(reader.Config{Dependencies: extent.Dependencies{Source: c.control, Table: c.control, Drives: c.drives}, Background: true})
+	extentReader := c.newExtentReader()
 	defer extentReader.Close()
 	entriesByExtent := make([][]format.RecordEntry, len(rows))
 	var skippedCount atomic.Int64
@@ -92,16 +92,11 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 
 // selectUnindexed returns the unreferenced records of row. If a stripe cannot be decoded, it returns those before it, and an error.
 func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.RecordEntry, err error) {
-	if row.HasProvisionalSeal { // ScanExtent refuses an open extent, whose scan would be no proof for the collector.
-		row = &clusterpb.Extent{Id: row.Id, State: clusterpb.Extent_SEALED, Geometry: row.Geometry, BlockCount: row.BlockCount}
-	}
-	var entries []format.RecordEntry
+	entries, scanErr := scanRecords(ctx, extentReader, row)
 	var keys []index.Key
-	scanErr := extentReader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
-		entries = append(entries, entry)
+	for _, entry := range entries {
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})
-		return nil
-	})
+	}
 	references, err := c.index.GetReferences(ctx, keys, row.Id)
 	for position, current := range references {
 		if !slices.ContainsFunc(current.Locators, entries[position].Locator.EqualVT) {
@@ -112,6 +107,22 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 		return nil, err
 	}
 	return c.removeRepackedCopies(ctx, unindexed), scanErr
+}
+
+// scanRecords returns the records of row. If a stripe cannot be decoded, it returns those before it, and an error.
+func scanRecords(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (entries []format.RecordEntry, err error) {
+	if row.HasProvisionalSeal { // ScanExtent refuses an open extent, whose scan would be no proof for the collector.
+		row = &clusterpb.Extent{Id: row.Id, State: clusterpb.Extent_SEALED, Geometry: row.Geometry, BlockCount: row.BlockCount}
+	}
+	err = extentReader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
+		entries = append(entries, entry)
+		return nil
+	})
+	return entries, err
+}
+
+func (c *Client) newExtentReader() *reader.Reader {
+	return reader.New(reader.Config{Dependencies: extent.Dependencies{Source: c.control, Table: c.control, Drives: c.drives}, Background: true})
 }
 
 // removeRepackedCopies omits the entries whose bytes the key's current object has in another extent: the emptied

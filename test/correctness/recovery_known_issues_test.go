@@ -60,16 +60,18 @@ func deleteWithFailedLog(t *testing.T) (f *fixture, kept, deleted []string, chec
 	time.Sleep(maxLostWrites)
 	f.failRecoveryExtentWrites()
 	f.deleteKeys(deleted)
-	return f, kept, deleted, func() error {
-		for _, filesystem := range f.listDrives() {
-			for _, file := range filesystem.ListFiles() {
-				if strings.Contains(file.Name, fmt.Sprintf("%016x", extentID)) {
-					return fmt.Errorf("the shard file %s is not deleted", file.Name)
-				}
+	return f, kept, deleted, func() error { return f.checkFilesDeleted(extentID) }
+}
+
+func (f *fixture) checkFilesDeleted(extentID uint64) error {
+	for _, filesystem := range f.listDrives() {
+		for _, file := range filesystem.ListFiles() {
+			if strings.Contains(file.Name, fmt.Sprintf("%016x", extentID)) {
+				return fmt.Errorf("the shard file %s is not deleted", file.Name)
 			}
 		}
-		return nil
 	}
+	return nil
 }
 
 func TestQuarantineLastsUntilTheLogHasTheDeletion(t *testing.T) {
@@ -334,6 +336,101 @@ func TestFullClusterKeepsTheExtentsOfItsRecoveryPoint(t *testing.T) {
 		time.Sleep(time.Minute)
 		if checkFilesDeleted() == nil {
 			t.Error("the full cluster deleted an extent of its recovery point")
+		}
+	})
+}
+
+// The discarded history has higher positions than the one that continues.
+func TestRecoveryIgnoresTheLogOfAContradictedMinority(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		deleted := f.putObjects(0, "deleted", 1)
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		minority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return !slices.Contains(f.ListSite(2), nodeIndex) })
+		majority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })
+		f.Kill(voters...)
+		copies := f.copyNodeDisks(majority...)
+		f.Start(voters...)
+		f.waitUntilReadable(deleted)
+		for number := range 16 { // Each split raises the generation of the last range.
+			f.splitAt(fmt.Sprintf("a%02d", number))
+		}
+		discarded := f.putObjects(0, "discarded", 3)
+		f.putObjects(0, "deleted", 1)
+		time.Sleep(maxLostWrites)
+		f.Crash(voters...)
+		for nodeIndex, disks := range copies {
+			f.ReplaceDisks(nodeIndex, disks)
+		}
+		others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
+		f.Kill(others...) // They have cached the routes of the later ranges.
+		f.Start(slices.Concat(others, majority)...)
+		f.waitUntilReadable(deleted)
+		f.deleteKeys(deleted)
+		kept := f.putObjects(0, "kept", 1)
+		f.Start(minority...)
+		f.waitForCriticalFinding("REPLICA_CONTRADICTED")
+		f.WipeIndexDisks(minority...)
+		f.Start(minority...)
+		f.waitUntilHealthy()
+		time.Sleep(2 * maxLostWrites)
+		kept = append(kept, f.putObjects(0, "later", 1)...)
+		time.Sleep(maxLostWrites)
+		if report := f.loseAndRecoverMetadata(voters...); report.IsLogIncomplete() {
+			t.Errorf("the recovery gave %+v, expected a complete log", report.Index)
+		}
+		f.requireKeys(0, kept, slices.Concat(deleted, discarded))
+	})
+}
+
+func TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
+			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "10s",
+		}})
+		kept := f.putObjects(0, "kept", 2)
+		deleted := f.putObjects(0, "deleted", 4)
+		extentID := f.getExtentID(kept[0])
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		f.deleteKeys(deleted)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(extentID) })
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		report := f.acceptDataLoss(f.ListNodes()...)
+		if slices.ContainsFunc(report.DanglingKeys, func(key recovery.DanglingKey) bool { return !slices.Contains(deleted, key.Key) }) {
+			t.Errorf("the recovery reported the dangling keys %v, expected only deleted ones", report.DanglingKeys)
+		}
+		f.requireIntactObjects(0, kept)
+	})
+}
+
+func TestRecoveryOfControlAdoptsTheVersioningOfTheRanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
+		const gatewayIndex = 9
+		time.Sleep(maxLostWrites)
+		f.failRecoveryExtentWrites()
+		const configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+		if status := f.sendRequest(gatewayIndex, http.MethodPut, "?versioning", configuration).status; status != http.StatusOK {
+			t.Fatalf("PutBucketVersioning gave status %d, expected 200", status)
+		}
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		f.Crash(voters...)
+		f.failReads()
+		f.loseAndRecoverMetadata(voters...)
+		clusterMap, err := f.Node(gatewayIndex).Control.RefreshMap(t.Context())
+		requireNoError(t, err)
+		if versioning := clusterMap.Buckets[f.BucketID].Versioning; versioning != clusterpb.Versioning_VERSIONING_ENABLED {
+			t.Errorf("control has %v, expected VERSIONING_ENABLED as the ranges", versioning)
 		}
 	})
 }

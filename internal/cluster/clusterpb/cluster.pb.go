@@ -610,10 +610,13 @@ type Header struct {
 	ClockHistory       *ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"` // It needs cluster version 5.
 	// The last erasure_requested_ms that was proved complete in this incarnation. It needs cluster version 5.
 	CompletedErasureMs int64 `protobuf:"varint,81,opt,name=completed_erasure_ms,json=completedErasureMs,proto3" json:"completed_erasure_ms,omitempty"`
-	// The recovery of recovery_incarnation has yet to reconcile the buckets. It needs cluster version 5.
+	// The recovery of recovery_incarnation has yet to reconcile the buckets and their rows. It needs cluster version 5.
 	HasUnreconciledBuckets bool `protobuf:"varint,82,opt,name=has_unreconciled_buckets,json=hasUnreconciledBuckets,proto3" json:"has_unreconciled_buckets,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The map version at which contradicted_nodes last changed. What was archived under an earlier map can belong to a
+	// discarded history. It needs cluster version 5.
+	ForkVersion   uint64 `protobuf:"varint,83,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -819,6 +822,13 @@ func (x *Header) GetHasUnreconciledBuckets() bool {
 		return x.HasUnreconciledBuckets
 	}
 	return false
+}
+
+func (x *Header) GetForkVersion() uint64 {
+	if x != nil {
+		return x.ForkVersion
+	}
+	return 0
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -3516,7 +3526,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xcf\t\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xf2\t\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3544,7 +3554,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12C\n" +
 	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x120\n" +
 	"\x14completed_erasure_ms\x18Q \x01(\x03R\x12completedErasureMs\x128\n" +
-	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\"g\n" +
+	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\x12!\n" +
+	"\ffork_version\x18S \x01(\x04R\vforkVersion\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +

@@ -107,6 +107,7 @@ func (m *Header) CloneVT() *Header {
 	r.ClockHistory = m.ClockHistory.CloneVT()
 	r.CompletedErasureMs = m.CompletedErasureMs
 	r.HasUnreconciledBuckets = m.HasUnreconciledBuckets
+	r.ForkVersion = m.ForkVersion
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -1173,6 +1174,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.HasUnreconciledBuckets != that.HasUnreconciledBuckets {
+		return false
+	}
+	if this.ForkVersion != that.ForkVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2563,6 +2567,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.HasUnreconciledBuckets {
 		i--
@@ -5295,6 +5306,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.HasUnreconciledBuckets {
 		n += 3
 	}
+	if m.ForkVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7406,6 +7420,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreconciledBuckets = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkVersion", wireType)
+			}
+			m.ForkVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

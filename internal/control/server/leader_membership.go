@@ -31,6 +31,10 @@ func (l *leader) runMembership(ctx context.Context) {
 		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) {
 			header.ContradictedNodes = nodeIDs
 			header.DeletionsSuspendedReason = cmp.Or(reason, header.RecoveryHold)
+			if observation.Map.Supports(release.Release040) { // The new checkpoints supersede the archives of the other history.
+				header.ForkVersion = observation.Map.Version + 1
+				header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
+			}
 		}
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)

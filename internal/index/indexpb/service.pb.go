@@ -1240,13 +1240,14 @@ type Read struct {
 	ExtentIds []uint64         `protobuf:"fixed64,8,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	Selector  *VersionSelector `protobuf:"bytes,20,opt,name=selector,proto3" json:"selector,omitempty"` // For GET. Absent for the current version.
 	// The remaining fields are for LIST_VERSIONS.
-	BelowVersionNumber *uint64 `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
-	NeedsHistory       bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
-	IncludesLocators   bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
-	IncludesTags       bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
-	KeepsKeysWhole     bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"` // Only limit ends the result within a key, and not the size of its rows. Needs release.Release040.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	BelowVersionNumber    *uint64 `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
+	NeedsHistory          bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
+	IncludesLocators      bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
+	IncludesTags          bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
+	KeepsKeysWhole        bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows. Needs release.Release040.
+	IncludesConfiguration bool    `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE. Needs release.Release040.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1373,6 +1374,13 @@ func (x *Read) GetIncludesTags() bool {
 func (x *Read) GetKeepsKeysWhole() bool {
 	if x != nil {
 		return x.KeepsKeysWhole
+	}
+	return false
+}
+
+func (x *Read) GetIncludesConfiguration() bool {
+	if x != nil {
+		return x.IncludesConfiguration
 	}
 	return false
 }
@@ -1529,6 +1537,7 @@ type Details struct {
 	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the time floor raised the time of the object.
 	HasProvisionalTime     bool                 `protobuf:"varint,71,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // The object needs CONFIRM_TIME.
 	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
+	Configuration          *BucketConfiguration `protobuf:"bytes,80,opt,name=configuration,proto3" json:"configuration,omitempty"`                                                            // See Read.includes_configuration.
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
 	HasUploads             bool                 `protobuf:"varint,70,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`                                               // FINISH_BUCKET_DELETION has stopped at its upload_row_limit.
 	unknownFields          protoimpl.UnknownFields
@@ -1652,6 +1661,13 @@ func (x *Details) GetHasProvisionalTime() bool {
 func (x *Details) GetVersions() []*ListedVersion {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Details) GetConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.Configuration
 	}
 	return nil
 }
@@ -2764,7 +2780,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
 	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xdf\x05\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x96\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -2780,7 +2796,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\rneeds_history\x18\x16 \x01(\bR\fneedsHistory\x12+\n" +
 	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\x12#\n" +
 	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\x12(\n" +
-	"\x10keeps_keys_whole\x18\x19 \x01(\bR\x0ekeepsKeysWhole\"\xb3\x01\n" +
+	"\x10keeps_keys_whole\x18\x19 \x01(\bR\x0ekeepsKeysWhole\x125\n" +
+	"\x16includes_configuration\x18P \x01(\bR\x15includesConfiguration\"\xb3\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -2804,7 +2821,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xd4\x05\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x9f\x06\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2822,7 +2839,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vmodified_ms\x18\v \x01(\x03R\n" +
 	"modifiedMs\x120\n" +
 	"\x14has_provisional_time\x18G \x01(\bR\x12hasProvisionalTime\x129\n" +
-	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
+	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12I\n" +
+	"\rconfiguration\x18P \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12>\n" +
 	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12\x1f\n" +
 	"\vhas_uploads\x18F \x01(\bR\n" +
 	"hasUploadsB\x1c\n" +
@@ -3037,26 +3055,27 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	21, // 30: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
 	24, // 31: tristore.index.Details.route:type_name -> tristore.index.Route
 	19, // 32: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	41, // 33: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	39, // 34: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	34, // 35: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	39, // 36: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	17, // 37: tristore.index.Response.results:type_name -> tristore.index.Result
-	24, // 38: tristore.index.Response.routes:type_name -> tristore.index.Route
-	23, // 39: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 40: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	28, // 41: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	24, // 42: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	30, // 43: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	29, // 44: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 45: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // 46: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	33, // 47: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	37, // 33: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
+	41, // 34: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	39, // 35: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 36: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	39, // 37: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 38: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 39: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 40: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 41: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	28, // 42: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 43: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	30, // 44: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 45: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 46: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	30, // 47: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 48: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

@@ -297,6 +297,7 @@ func (m *Read) CloneVT() *Read {
 	r.IncludesLocators = m.IncludesLocators
 	r.IncludesTags = m.IncludesTags
 	r.KeepsKeysWhole = m.KeepsKeysWhole
+	r.IncludesConfiguration = m.IncludesConfiguration
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -405,6 +406,7 @@ func (m *Details) CloneVT() *Details {
 	r.Route = m.Route.CloneVT()
 	r.ModifiedMs = m.ModifiedMs
 	r.HasProvisionalTime = m.HasProvisionalTime
+	r.Configuration = m.Configuration.CloneVT()
 	r.HasUploads = m.HasUploads
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1272,6 +1274,9 @@ func (this *Read) EqualVT(that *Read) bool {
 	if this.KeepsKeysWhole != that.KeepsKeysWhole {
 		return false
 	}
+	if this.IncludesConfiguration != that.IncludesConfiguration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1485,6 +1490,9 @@ func (this *Details) EqualVT(that *Details) bool {
 		return false
 	}
 	if this.HasProvisionalTime != that.HasProvisionalTime {
+		return false
+	}
+	if !this.Configuration.EqualVT(that.Configuration) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2827,6 +2835,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesConfiguration {
+		i--
+		if m.IncludesConfiguration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.KeepsKeysWhole {
 		i--
 		if m.KeepsKeysWhole {
@@ -3110,6 +3130,18 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Configuration != nil {
+		size, err := m.Configuration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.HasProvisionalTime {
 		i--
@@ -4548,6 +4580,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.KeepsKeysWhole {
 		n += 3
 	}
+	if m.IncludesConfiguration {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4673,6 +4708,10 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if m.HasProvisionalTime {
 		n += 3
+	}
+	if m.Configuration != nil {
+		l = m.Configuration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7267,6 +7306,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsKeysWhole = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesConfiguration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesConfiguration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8065,6 +8124,42 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasProvisionalTime = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Configuration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Configuration == nil {
+				m.Configuration = &BucketConfiguration{}
+			}
+			if err := m.Configuration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,9 +14,12 @@ const (
 	// bufferShareDivisor derives the limit of a store's rewritten bytes in progress from the size of the log's buffer.
 	// The nine stores of a cell share the three quarters of that buffer that a backlog leaves.
 	bufferShareDivisor = 12
-	// minDeletionWeight is the least weight of a deletion. Any other mutation below it has no weight.
-	minDeletionWeight = (32 << 10) / bufferShareDivisor
-	maxDeletionDelay  = 500 * time.Millisecond
+	// A mutation that rewrites less than largeChangeBytes has a weight only if it is a deletion.
+	largeChangeBytes = (32 << 10) / bufferShareDivisor
+	// A mutation also writes up to keyWriteCount row keys, and mutationOverheadBytes of framing and of a delete marker.
+	keyWriteCount         = 3
+	mutationOverheadBytes = 128
+	maxDeletionDelay      = 500 * time.Millisecond
 )
 
 func isDeletion(kind indexpb.Mutation_Kind) bool {
@@ -57,13 +60,14 @@ func (s *Server) weighMutations(mutations []*indexpb.Mutation, shares []*rangeSh
 	}
 	for _, share := range shares {
 		s.estimateChanges(mutations, share, func(i, byteCount int) {
-			if byteCount < minDeletionWeight && !isDeletion(mutations[i].Kind) {
+			// An ambiguous deletion is not delayed, so that its client gets an outcome. If it was applied, its row is gone.
+			if byteCount < largeChangeBytes && (!isDeletion(mutations[i].Kind) || mutations[i].Ambiguous) {
 				return
 			}
 			if weights == nil {
 				weights = map[int]int64{}
 			}
-			weights[i] = min(int64(max(byteCount, minDeletionWeight)), s.computeDeletionLimit())
+			weights[i] = min(int64(byteCount+keyWriteCount*len(mutations[i].Key)+mutationOverheadBytes), s.computeDeletionLimit())
 		})
 	}
 	return weights
@@ -97,9 +101,15 @@ func (s *Server) estimateChanges(mutations []*indexpb.Mutation, share *rangeShar
 	}
 }
 
+// limitAdmission returns the context of all calls of admitDeletions for a request. It ends halfway to the reply timer,
+// because the outcome of a later step would probably be unknown.
+func limitAdmission(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, computeReplyTimeout(ctx)/2)
+}
+
 // admitDeletions delays shares with weights until the change log can take them. The log gets the whole of each row that
 // is deleted or rewritten, so small requests could otherwise overflow its buffer, and undelete would lack those rows.
-// Mutations beyond the store's limit move from shares to deferred. After maxDeletionDelay, all with a weight leave shares and
+// Mutations beyond the store's limit move from shares to deferred. After maxDeletionDelay or the end of ctx, all with a weight leave shares and
 // none is deferred. Either kind has the status OVERLOADED. The caller calls release once it has the results of shares.
 func (s *Server) admitDeletions(ctx context.Context, weights map[int]int64, shares []*rangeShare, response *indexpb.Response) (deferred []*rangeShare, release func()) {
 	if len(weights) == 0 {

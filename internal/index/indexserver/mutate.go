@@ -48,8 +48,14 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	timer := startReplyTimer(ctx)
 	defer timer.Stop()
 	weights := s.weighMutations(request.Mutations, shares)
+	admissionContext := ctx
+	if len(weights) > 0 {
+		var cancel context.CancelFunc
+		admissionContext, cancel = limitAdmission(ctx)
+		defer cancel()
+	}
 	for isComplete := true; isComplete && len(shares) > 0; {
-		deferred, release := s.admitDeletions(ctx, weights, shares, response)
+		deferred, release := s.admitDeletions(admissionContext, weights, shares, response)
 		startTime := time.Now()
 		isComplete = s.commitShares(ctx, request, shares, response, timer.C)
 		response.CommitLatencyUs = max(response.CommitLatencyUs, uint32(time.Since(startTime).Microseconds()))

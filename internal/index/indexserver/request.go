@@ -133,13 +133,15 @@ func (s *Server) handleLookup(_ context.Context, request *indexpb.LookupRequest)
 
 // startReplyTimer returns a timer that fires shortly before the client's timeout, so that a range
 // without a quorum does not cost the client the results of the other ranges.
-func startReplyTimer(ctx context.Context) *time.Timer {
+func startReplyTimer(ctx context.Context) *time.Timer { return time.NewTimer(computeReplyTimeout(ctx)) }
+
+func computeReplyTimeout(ctx context.Context) time.Duration {
 	const defaultTimeout = 10 * time.Second
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		return time.NewTimer(defaultTimeout)
+		return defaultTimeout
 	}
-	return time.NewTimer(time.Until(deadline) * 3 / 4)
+	return time.Until(deadline) * 3 / 4
 }
 
 // convertError converts the error of a proposal or a ReadIndex request.

@@ -70,11 +70,18 @@ func (c *change) dropUploads(span replication.Span, rowLimit uint32) error {
 	return c.dropUploadRows(span, nil)
 }
 
-func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.Status, error) {
+func (r *Reader) readBucketState(read *indexpb.Read, details *indexpb.Details) (indexpb.Status, error) {
+	key := read.Key
 	if len(key) < indexkey.BucketIDSize {
 		return indexpb.Status_INVALID, nil
 	}
 	bucketID := indexkey.BucketID(key)
+	if read.IncludesConfiguration {
+		details.Configuration = new(indexpb.BucketConfiguration)
+		if _, err := loadRow(r.view.GetLocal, makeConfigurationKey(bucketID), details.Configuration); err != nil {
+			return 0, err
+		}
+	}
 	details.Marker = new(indexpb.BucketMarker)
 	if _, err := loadRow(r.view.GetLocal, makeMarkerKey(bucketID), details.Marker); err != nil {
 		return 0, err

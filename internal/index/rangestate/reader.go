@@ -46,7 +46,7 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 		result.Details.EpochFloor, err = loadEpochFloor(r.view)
 		return indexpb.Status_OK, err
 	case indexpb.Read_BUCKET_STATE:
-		return r.readBucketState(read.Key, result.Details)
+		return r.readBucketState(read, result.Details)
 	case indexpb.Read_REFERENCES:
 		return indexpb.Status_OK, r.readReferences(read, result.Details)
 	case indexpb.Read_SCAN_REFERENCES:

@@ -38,6 +38,7 @@ func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Sha
 }
 
 // SelectManifests returns the manifests of store whose chunks are all in extents that satisfy exists, newest first.
+// It omits those that a fork has superseded.
 func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(extentID uint64) bool) []*backuppb.Manifest {
 	selected := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
 		return manifest.Store != store || slices.ContainsFunc(manifest.Chunks, func(chunk *backuppb.Chunk) bool { return !exists(chunk.ExtentId) })
@@ -45,7 +46,29 @@ func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(e
 	slices.SortFunc(selected, func(a, b *backuppb.Manifest) int {
 		return cmp.Or(b.Position.Compare(a.Position), cmp.Compare(b.StartMs, a.StartMs))
 	})
-	return selected
+	return removeSupersededManifests(selected)
+}
+
+// removeSupersededManifests removes each manifest from before a fork whose keys all have a checkpoint after it. Positions
+// cannot order those two, because the earlier one can belong to the history that was discarded.
+func removeSupersededManifests(manifests []*backuppb.Manifest) []*backuppb.Manifest {
+	byFork := map[uint64][]*backuppb.Manifest{}
+	for _, manifest := range manifests {
+		if manifest.ForkVersion != 0 {
+			byFork[manifest.ForkVersion] = append(byFork[manifest.ForkVersion], manifest)
+		}
+	}
+	for forkVersion, later := range byFork {
+		uncovered := slices.DeleteFunc(AssignKeys(&backuppb.KeySpan{}, later, (*backuppb.Manifest).GetSpan), func(assignment Assignment[*backuppb.Manifest]) bool {
+			return assignment.Candidate != nil
+		})
+		manifests = slices.DeleteFunc(manifests, func(manifest *backuppb.Manifest) bool {
+			return manifest.MapVersion < forkVersion && !slices.ContainsFunc(uncovered, func(assignment Assignment[*backuppb.Manifest]) bool {
+				return assignment.Span.Overlaps(manifest.Span)
+			})
+		})
+	}
+	return manifests
 }
 
 // Assignment is a span of keys, and the candidate that AssignKeys has chosen for it, or the zero value if none.

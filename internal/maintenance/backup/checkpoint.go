@@ -151,7 +151,9 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	startTime := time.Now()
 	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
 	writeRows := s.writeAgreedRows
-	if !s.config.Source.Map().Supports(release.Release040) {
+	if clusterMap := s.config.Source.Map(); clusterMap.Supports(release.Release040) {
+		manifest.MapVersion, manifest.ForkVersion = clusterMap.Version, clusterMap.Header.ForkVersion
+	} else {
 		writeRows = s.writeLocalRows
 	}
 	if err := writeRows(ctx, host, groupID, manifest); err != nil {

@@ -215,6 +215,9 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 		oldestMs = min(oldestMs, batch.TimeMs)
 	}
 	s.setOldestDataTime(oldestMs, s.logWriter)
+	if clusterMap := s.config.Source.Map(); clusterMap.Supports(release.Release040) {
+		write.set.MapVersion = clusterMap.Version
+	}
 	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err

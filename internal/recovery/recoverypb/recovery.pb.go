@@ -502,6 +502,7 @@ type Base struct {
 	IgnoresLog       bool                   `protobuf:"varint,50,opt,name=ignores_log,json=ignoresLog,proto3" json:"ignores_log,omitempty"`                      // The log after position can belong to another history.
 	WitnessNodeIds   []uint32               `protobuf:"varint,51,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"` // They have the survivor's group at the same position. Two replicas must agree on each row.
 	RequiredPosition *backuppb.Position     `protobuf:"bytes,52,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`     // That of a newer survivor without a witness. The log must reach it.
+	ForkVersion      uint64                 `protobuf:"varint,53,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`                   // The change sets with a lower map_version precede position, or belong to another history.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -604,6 +605,13 @@ func (x *Base) GetRequiredPosition() *backuppb.Position {
 		return x.RequiredPosition
 	}
 	return nil
+}
+
+func (x *Base) GetForkVersion() uint64 {
+	if x != nil {
+		return x.ForkVersion
+	}
+	return 0
 }
 
 // ArchiveRequest makes surviving replicas write their buffered changes to the log.
@@ -1171,7 +1179,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xce\x03\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xf1\x03\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1185,7 +1193,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vignores_log\x182 \x01(\bR\n" +
 	"ignoresLog\x12(\n" +
 	"\x10witness_node_ids\x183 \x03(\rR\x0ewitnessNodeIds\x12F\n" +
-	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\"-\n" +
+	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\x12!\n" +
+	"\ffork_version\x185 \x01(\x04R\vforkVersion\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xcb\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +

@@ -193,6 +193,7 @@ func (m *Base) CloneVT() *Base {
 	r.ReplayFromMs = m.ReplayFromMs
 	r.IgnoresLog = m.IgnoresLog
 	r.RequiredPosition = m.RequiredPosition.CloneVT()
+	r.ForkVersion = m.ForkVersion
 	if rhs := m.WitnessNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -687,6 +688,9 @@ func (this *Base) EqualVT(that *Base) bool {
 		}
 	}
 	if !this.RequiredPosition.EqualVT(that.RequiredPosition) {
+		return false
+	}
+	if this.ForkVersion != that.ForkVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1469,6 +1473,13 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RequiredPosition != nil {
 		size, err := m.RequiredPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -2302,6 +2313,9 @@ func (m *Base) SizeVT() (n int) {
 	if m.RequiredPosition != nil {
 		l = m.RequiredPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForkVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3891,6 +3905,25 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkVersion", wireType)
+			}
+			m.ForkVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -132,7 +132,8 @@ type ChangeSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batches       []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // The writer. It is zero below cluster version 5, whose links have no times.
+	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`         // The writer. It is zero below cluster version 5, whose links have no times.
+	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // Of the writer. It is zero below cluster version 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +185,13 @@ func (x *ChangeSet) GetLinks() []*Link {
 func (x *ChangeSet) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *ChangeSet) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -460,8 +468,11 @@ type Manifest struct {
 	Chunks            []*Chunk               `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`                   // In key order.
 	CellId            uint32                 `protobuf:"varint,6,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	HasDurableChanges bool                   `protobuf:"varint,7,opt,name=has_durable_changes,json=hasDurableChanges,proto3" json:"has_durable_changes,omitempty"` // It was written at cluster version 5 or later.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the writer's map at start_ms. They are zero below cluster version 5.
+	MapVersion    uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	ForkVersion   uint64 `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -541,6 +552,20 @@ func (x *Manifest) GetHasDurableChanges() bool {
 		return x.HasDurableChanges
 	}
 	return false
+}
+
+func (x *Manifest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Manifest) GetForkVersion() uint64 {
+	if x != nil {
+		return x.ForkVersion
+	}
+	return 0
 }
 
 // Chunk addresses one message of rows.
@@ -1059,11 +1084,13 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x8b\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xac\x01\n" +
 	"\tChangeSet\x126\n" +
 	"\abatches\x18\x01 \x03(\v2\x1c.tristore.backup.ChangeBatchR\abatches\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xe3\x01\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1f\n" +
+	"\vmap_version\x18\x04 \x01(\x04R\n" +
+	"mapVersion\"\xe3\x01\n" +
 	"\vChangeBatch\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1084,7 +1111,7 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\x99\x02\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xdd\x02\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
@@ -1092,7 +1119,10 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\bstart_ms\x18\x04 \x01(\x03R\astartMs\x12.\n" +
 	"\x06chunks\x18\x05 \x03(\v2\x16.tristore.backup.ChunkR\x06chunks\x12\x17\n" +
 	"\acell_id\x18\x06 \x01(\rR\x06cellId\x12.\n" +
-	"\x13has_durable_changes\x18\a \x01(\bR\x11hasDurableChanges\"r\n" +
+	"\x13has_durable_changes\x18\a \x01(\bR\x11hasDurableChanges\x12\x1f\n" +
+	"\vmap_version\x18\b \x01(\x04R\n" +
+	"mapVersion\x12!\n" +
+	"\ffork_version\x18\t \x01(\x04R\vforkVersion\"r\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1b\n" +

@@ -70,6 +70,7 @@ func (m *ChangeSet) CloneVT() *ChangeSet {
 	}
 	r := new(ChangeSet)
 	r.StoreId = m.StoreId
+	r.MapVersion = m.MapVersion
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*ChangeBatch, len(rhs))
 		for k, v := range rhs {
@@ -194,6 +195,8 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.StartMs = m.StartMs
 	r.CellId = m.CellId
 	r.HasDurableChanges = m.HasDurableChanges
+	r.MapVersion = m.MapVersion
+	r.ForkVersion = m.ForkVersion
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*Chunk, len(rhs))
 		for k, v := range rhs {
@@ -481,6 +484,9 @@ func (this *ChangeSet) EqualVT(that *ChangeSet) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -650,6 +656,12 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		return false
 	}
 	if this.HasDurableChanges != that.HasDurableChanges {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.ForkVersion != that.ForkVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1022,6 +1034,11 @@ func (m *ChangeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
@@ -1325,6 +1342,16 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasDurableChanges {
 		i--
@@ -1911,6 +1938,9 @@ func (m *ChangeSet) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2039,6 +2069,12 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.HasDurableChanges {
 		n += 2
+	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.ForkVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2537,6 +2573,25 @@ func (m *ChangeSet) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3386,6 +3441,44 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDurableChanges = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkVersion", wireType)
+			}
+			m.ForkVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
