@@ -15,6 +15,9 @@ const minRateFactor = 0.5
 // minCapacityGrowth is the ratio of two throughputs from which the second counts as higher.
 const minCapacityGrowth = 1.05
 
+// maxArrivalWindows is the number of rate windows in which admitted work is expected to reach its queue.
+const maxArrivalWindows = 5
+
 // maxTransferCost is about what one transfer has in flight. The rest follows only as that completes.
 const maxTransferCost = 8 << 20
 
@@ -276,8 +279,10 @@ func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {
 	factor := max(1+(l.resource.TargetDelay-delay).Seconds()/l.resource.DrainTime.Seconds(), minRateFactor)
 	// A queue that stays short for more than a window, at a higher throughput, shows that the capacity has grown.
 	// At the same throughput, admitted bodies may still be arriving, and a higher rate would oscillate.
-	if throughput > minCapacityGrowth*l.lastQueueThroughput {
-		factor *= max(1, now.Sub(l.lastQueueTime).Seconds()/l.config.RateWindow.Seconds())
+	// That ends after maxArrivalWindows: clients with bursts leave part of every rate unused, which would otherwise decay.
+	shortQueueWindows := now.Sub(l.lastQueueTime).Seconds() / l.config.RateWindow.Seconds()
+	if throughput > minCapacityGrowth*l.lastQueueThroughput || shortQueueWindows > maxArrivalWindows {
+		factor *= max(1, shortQueueWindows)
 	}
 	l.bucket.rate = max(factor*throughput, l.resource.MinRate)
 }

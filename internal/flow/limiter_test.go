@@ -222,3 +222,33 @@ func TestInheritedOverloadNeedsAHighDelayAndEndsWithItsSource(t *testing.T) {
 		}
 	}
 }
+
+// A client with bursts cannot use what another one leaves, so the throughput stays below any admitted rate.
+func TestOverloadEndsForAClientWithBursts(t *testing.T) {
+	policy := newTestPolicy()
+	limiter, now := policy.NewLimiter(policy.IndexRange), time.Unix(1, 0)
+	run := func(duration, delay time.Duration) (refusedCount int) {
+		for step := range duration / (250 * time.Millisecond) {
+			now = now.Add(250 * time.Millisecond)
+			for client, requestCount := range []int{1, 50 * int(step%2)} {
+				for range requestCount {
+					if limiter.Admit(now, Client(client), 1) != nil {
+						refusedCount++
+						continue
+					}
+					limiter.RecordCompletion(1)
+					limiter.RecordDelay(now, delay)
+				}
+			}
+		}
+		return refusedCount
+	}
+	run(10*time.Second, 0)
+	if run(5*time.Second, 500*time.Millisecond) == 0 {
+		t.Fatal("slow commits caused no refusal")
+	}
+	run(12*time.Second, 0)
+	if refusedCount := run(10*time.Second, 0); refusedCount > 0 {
+		t.Errorf("%d requests were refused after 12 s without a queue, expected none", refusedCount)
+	}
+}
