@@ -43,6 +43,7 @@ func (r *request) sendKeepalive() error {
 	if !r.hasSentKeepalive() {
 		r.setHeader("Content-Type", "application/xml")
 		r.setHeader("Transfer-Encoding", "chunked")
+		r.setHeader("X-Accel-Buffering", "no") // nginx would keep the white space in its TLS buffer.
 		if r.expectsVersionID {
 			r.setHeader("x-amz-version-id", object.FormatVersionID(r.copyVersionID))
 		}

@@ -32,6 +32,9 @@ func TestLongCopySendsKeepaliveAndEndsWithItsClient(t *testing.T) {
 		}
 		expectSentText(keepaliveDelay-time.Millisecond, "")
 		expectSentText(2*time.Millisecond, xmlDeclaration)
+		if actual := recorder.Header().Get("X-Accel-Buffering"); actual != "no" {
+			t.Errorf("X-Accel-Buffering is %q, expected no", actual)
+		}
 		// A later call sends at once, and then after each keepaliveInterval.
 		expectSentText(keepaliveInterval-time.Millisecond, xmlDeclaration+" ")
 		expectSentText(keepaliveInterval+time.Millisecond, xmlDeclaration+"   ")
