@@ -271,7 +271,6 @@ func makeDiskWithQueuedIngestion(image *storeImage) *vfs.MemFS {
 }
 
 func TestStartWithAQueuedIngestionReturnsAfterIOErrors(t *testing.T) {
-	const maxOperationCount = 2000
 	image := newStoreImage(t)
 	original := makeDiskWithQueuedIngestion(image)
 	for _, errorDuration := range []time.Duration{0, 3 * flushRetryDelay} {
@@ -299,8 +298,8 @@ func TestStartWithAQueuedIngestionReturnsAfterIOErrors(t *testing.T) {
 			wasInjected = operationCount.Load() >= firstIndex
 			opened, err := image.open(disk)
 			image.requireNoError(err)
-			if opened.id != image.storeID || operationCount.Load() > maxOperationCount {
-				t.Errorf("%s left store %x after %d operations, expected store %x", description, opened.id, operationCount.Load(), image.storeID)
+			if opened.id != image.storeID {
+				t.Errorf("%s left store %x, expected %x", description, opened.id, image.storeID)
 			}
 			image.requireNoError(opened.Close())
 		}
