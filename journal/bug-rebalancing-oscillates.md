@@ -27,6 +27,9 @@ Three rules without that history failed in the model:
 
 The last would also never correct a lasting imbalance of bytes.
 
+On 36 real drives of 64 MiB, under 210 s of overwrites, both versions moved about 300 MiB in the first 90 s. In the remaining 120 s the old one moved
+267 MiB, and the new one 20 MiB, none of it in the last minute.
+
 ## Test
 
 `TestChurnOnFullDrivesMovesNoSlotBack`, `TestChurnDoesNotPreventRebalancing`.
