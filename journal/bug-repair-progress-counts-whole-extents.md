@@ -15,6 +15,7 @@ The rate and the ETA counted completed extents.
 ## Fix
 
 Each maintainer reports in its heartbeat how many blocks its running rebuilds and copies have completed. The rates, backlogs and totals include them.
+At a low rate one time slice lasts several reads, and the test failed in 1 of 12 runs with a pause of 15.9 s. The destination therefore reports an overdue slice itself.
 
 ## Test
 

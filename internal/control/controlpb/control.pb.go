@@ -1006,10 +1006,10 @@ type HeartbeatRequest struct {
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
 	WallClockStepNs  int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"`       // As in MapRequest.
-	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`         // From an origin that is fixed for writer_id. Absent before release 0.4.0.
-	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                     // As in cluster.Node.
-	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`       // Of the groups that the node maintains.
+	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // As in MapRequest.
+	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
+	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
+	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
 	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
 	unknownFields    protoimpl.UnknownFields

@@ -124,9 +124,14 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 
 // rebuildUnits proceeds from position until the end of the file or of the time slice.
 func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
+	progress := r.service.newProgressShare(r.destination.DriveID != r.DriveIds[r.slot])
+	defer progress.setProgress(0, 0)
 	for endTime, firstPosition := time.Now().Add(timeSlice), position; position < r.blockCount; {
-		if !time.Now().Before(endTime) && r.canEndSlice(firstPosition, position) {
-			break
+		if !time.Now().Before(endTime) {
+			progress.setProgress(position-firstPosition, 1+len(r.secondaries))
+			if r.canEndSlice(firstPosition, position) {
+				break
+			}
 		}
 		unit, err := r.existing.readUnit(ctx, position, r.blockCount)
 		nextPosition := position + uint32(len(unit)/drive.BlockSize)

@@ -93,7 +93,7 @@ type Service struct {
 	workers                       *worker.Group
 	latencies                     sourceLatencies
 	maintained                    atomic.Pointer[maintainedGroups]
-	// The blocks that the running tasks of this maintainer have completed.
+	// The results of CountPartialBlocks.
 	repairedBlocks, copiedBlocks atomic.Int64
 }
 
@@ -123,11 +123,6 @@ func (s *Service) Close() {
 	rebuildMethod.Unregister(s.config.Transport)
 	partialSumMethod.Unregister(s.config.Transport)
 	s.workers.Close()
-}
-
-// CountPartialBlocks returns the shard blocks that the running rebuilds and copies of the node's groups have completed.
-func (s *Service) CountPartialBlocks() (repaired, copied uint64) {
-	return uint64(s.repairedBlocks.Load()), uint64(s.copiedBlocks.Load())
 }
 
 // listGroupsToPoll returns the groups that the node maintains, unless none can have work.

@@ -129,16 +129,10 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 		return total, nil
 	}
 	total.SetSecondarySlots(t.secondarySlots)
-	counter := &s.repairedBlocks
-	if t.isCopy {
-		counter = &s.copiedBlocks
-	}
-	var countedBlocks int64
-	defer func() { counter.Add(-countedBlocks) }()
+	progress := s.newProgressShare(t.isCopy)
+	defer progress.setProgress(0, 0)
 	for total.NextBlock < t.row.BlockCount {
-		completedBlocks := int64(total.NextBlock) * int64(1+total.SecondarySlots().Count())
-		counter.Add(completedBlocks - countedBlocks)
-		countedBlocks = completedBlocks
+		progress.setProgress(total.NextBlock, 1+total.SecondarySlots().Count())
 		response, err := rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map(), total))
 		if err != nil {
 			return nil, err
