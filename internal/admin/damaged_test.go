@@ -138,3 +138,19 @@ func TestDamagedFailsIfAFailedLinkHidesShards(t *testing.T) {
 		}
 	})
 }
+
+// A small record lies in slot 0.
+func TestDamagedOmitsAnObjectWhoseUnitRemains(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		f.NewS3Client(0).Put("note", 1, 10)
+		f.damageShards(f.listShards("note")[4:], func(drive *drivefs.Memory, _ string) error {
+			drive.RemoveAll()
+			return nil
+		})
+		time.Sleep(10 * time.Second)
+		report := call(f, adminapi.ListDamaged, adminapi.Empty{})
+		if report.ExtentCount == 0 || slices.ContainsFunc(report.Objects, func(fault adminapi.ObjectFault) bool { return fault.Key == "note" }) {
+			f.t.Errorf("the report is %+v, expected a damaged extent without the key note", report)
+		}
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
-	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -71,7 +70,7 @@ func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Em
 // directories of those extents cannot be read, so the index is the only source of the keys.
 func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adminapi.DamageReport, error) {
 	report := adminapi.DamageReport{Objects: []adminapi.ObjectFault{}}
-	hasTooFewShards, err := callWithTimeout(ctx, s.findDamagedExtents)
+	isSuspect, err := callWithTimeout(ctx, s.findDamagedExtents)
 	if err != nil {
 		return report, err
 	}
@@ -83,11 +82,11 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 		report.Objects = audited.Dangling
 		report.Truncated = isTruncated
 	}
-	report.ExtentCount = len(hasTooFewShards)
+	report.ExtentCount = len(isSuspect)
 	if report.ExtentCount == 0 {
 		return report, nil
 	}
-	extentIDs := slices.Sorted(maps.Keys(hasTooFewShards))
+	extentIDs := slices.Sorted(maps.Keys(isSuspect))
 	for cursor := []byte(nil); ; {
 		keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
 			keys, cursor, err = s.Index.ScanReferences(ctx, cursor, scanPageSize, extentIDs...)
@@ -97,7 +96,7 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 			return report, fmt.Errorf("scan the index: %w", err)
 		}
 		for _, key := range keys {
-			faults, err := s.checkKey(ctx, key, hasTooFewShards)
+			faults, err := s.checkKey(ctx, key, isSuspect)
 			if err != nil {
 				return report, err
 			}
@@ -111,14 +110,10 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 }
 
 // checkKey returns an error if a read fails for a reason that proves no damage, such as its own timeout.
-func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasTooFewShards map[uint64]bool) ([]adminapi.ObjectFault, error) {
+func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, isSuspect map[uint64]bool) ([]adminapi.ObjectFault, error) {
 	reasons := map[recordID]string{}
 	for _, locator := range key.Locators {
-		isUnreadable, isSuspect := hasTooFewShards[locator.ExtentId]
-		if isUnreadable {
-			reasons[getRecordID(locator)] = "too few shards are online"
-		}
-		if isUnreadable || !isSuspect {
+		if !isSuspect[locator.ExtentId] {
 			continue
 		}
 		switch err := s.readRecords(ctx, []*clusterpb.Locator{locator}); {
@@ -135,8 +130,8 @@ func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasT
 	return s.listObjectFaults(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, func(locator *clusterpb.Locator) string { return reasons[getRecordID(locator)] })
 }
 
-// findDamagedExtents returns the extents that may have unreadable records. The value is true if too
-// few of an extent's drives are online for any stripe, and false if only a read can tell.
+// findDamagedExtents returns the extents that may have unreadable records. Only a read can tell, because a
+// record of an undecodable stripe may lie on drives that remain.
 func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, error) {
 	current, err := s.takeControlSnapshot(ctx)
 	if err != nil {
@@ -159,10 +154,10 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 		online := current.FindOnlineSlots(group)
 		switch geometry := erasure.Geometry(row.Geometry); {
 		case row.State == clusterpb.Extent_OPEN:
-			damaged[row.Id] = false
+			damaged[row.Id] = true
 		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0:
 		case row.Unrecoverable || geometry.Margin(online.Subtract(row.MissingSlots())) < 0:
-			damaged[row.Id] = geometry.Margin(online.Union(health.NewGroupLayout(current.Map, group).FormerOnline)) < 0
+			damaged[row.Id] = true
 		}
 		return nil
 	})

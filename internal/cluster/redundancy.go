@@ -22,6 +22,17 @@ func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
 }
 
+// FindRemovedSlots returns the slots of group whose drives were removed, and can never return.
+func (m *Map) FindRemovedSlots(group *clusterpb.Group) erasure.SlotSet {
+	return SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].GetState() == clusterpb.Drive_REMOVED })
+}
+
+// IsFencedApartFromRemoved reports whether every drive of group is fenced or removed. A stale writer could then reach only
+// removed drives, whose contents are lost whether or not their slots are replaced.
+func (m *Map) IsFencedApartFromRemoved(group *clusterpb.Group, fenced erasure.SlotSet) bool {
+	return fenced.Union(m.FindRemovedSlots(group)).Count() == len(group.DriveIds)
+}
+
 // NeedsMapFence reports whether the online drives of group are too few for a fence that allows for a rollback, so that
 // the maps of their nodes must hold it too.
 func (m *Map) NeedsMapFence(group *clusterpb.Group) bool {

@@ -60,12 +60,27 @@ func (s *Snapshot) listStoppedDrives(targets Targets) []*clusterpb.Drive {
 	return drives
 }
 
+// withoutSlowDrives returns s as if the slow drives had failed. A write may time out on them.
+func (s *Snapshot) withoutSlowDrives() *Snapshot {
+	var change clusterpb.MapUpdate
+	for _, heartbeat := range s.heartbeats {
+		for _, report := range heartbeat.GetDrives() {
+			if report.Slow && s.IsDriveUsable(report.Id) {
+				failed := s.Drives[report.Id].CloneVT()
+				failed.State = clusterpb.Drive_FAILED
+				change.Drives = append(change.Drives, failed)
+			}
+		}
+	}
+	return s.withChange(&change)
+}
+
 func (s *Snapshot) listAvailabilityRisks() []string {
 	var reasons []string
 	margin := erasure.MaxWidth
-	hasWritableGroup := false
+	hasWritableGroup, responsive := false, s.withoutSlowDrives()
 	for _, group := range s.Groups {
-		hasWritableGroup = hasWritableGroup || schedule.IsGroupWritable(s.Map, group)
+		hasWritableGroup = hasWritableGroup || schedule.IsGroupWritable(responsive.Map, group)
 		layout := NewGroupLayout(s.Map, group)
 		margin = min(margin, layout.computeGroupMargin(nil))
 		proved := s.findProvedSlots(group)

@@ -1,12 +1,21 @@
 package health
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
+
+func (m *model) markSlow(nodeIDs ...uint32) {
+	for _, node := range m.Status.Nodes {
+		for _, report := range node.LastHeartbeat.GetDrives() {
+			report.Slow = slices.Contains(nodeIDs, node.Id)
+		}
+	}
+}
 
 func TestCheckStop(t *testing.T) {
 	site := []uint32{3, 6, 9, 12, 15}
@@ -38,6 +47,8 @@ func TestCheckStop(t *testing.T) {
 		{"damaged blocks in seven slots", (*model).damageSevenSlots, site, "margin of -"},
 		{"four voters with space", func(m *model) { m.indexStores[1].IsSpaceLow, m.indexStores[2].IsSpaceLow = true, true }, site, "4 live voters with free space"},
 		{"five voters with space", func(m *model) { m.indexStores[1].IsSpaceLow, m.indexStores[3].IsSpaceLow = true, true }, site, ""},
+		{"slow drives in another site", func(m *model) { m.markSlow(1, 4, 7, 10) }, site, "no placement group would accept writes"},
+		{"one slow drive", func(m *model) { m.markSlow(1) }, site, ""},
 		{"a shared device", func(m *model) { m.shareDevice(1, 4, 7) }, site, "margin of 0"},
 		{"slots that were replaced after the summary", func(m *model) {
 			m.replaceLastSlots()

@@ -97,6 +97,9 @@ func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterp
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed
 // drives, which count if the online slots can rebuild them in either three-site code.
 func (o *Observation) canFenceGroup(group *clusterpb.Group, online erasure.SlotSet) bool {
+	if o.Map.IsFencedApartFromRemoved(group, online) {
+		return true
+	}
 	width := len(group.DriveIds)
 	if !erasure.DefaultGeometry(width).WithoutLocalParity().IsDecodable(online) {
 		return erasure.IsGroupFenced(width, online)

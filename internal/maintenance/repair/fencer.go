@@ -54,7 +54,7 @@ func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) er
 	}
 	var lastErr error
 	gracePeriod := time.After(fenceGracePeriod)
-	for responseCount := 0; !awaited.IsEmpty() || !isSufficient(width, fenced); {
+	for responseCount := 0; !awaited.IsEmpty() || !isSufficient(width, fenced) && !clusterMap.IsFencedApartFromRemoved(group, fenced); {
 		if responseCount == width {
 			return fmt.Errorf("fence group %d at generation %d: slots %v of %d are too few: %w", group.Id, group.Generation, fenced, width, lastErr)
 		}

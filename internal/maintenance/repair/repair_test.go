@@ -359,6 +359,16 @@ func TestSixDrivesFenceAGroupOnlyThroughTheMapsOfTheirNodes(t *testing.T) {
 		if fencer.FenceGroup(f.Context(), group) == nil {
 			f.Error("fence succeeded although a two-site writer can avoid every fenced drive")
 		}
+		for _, entity := range f.Source.Map().Drives {
+			if !f.Source.Map().IsDriveOnline(entity.Id) {
+				removed := entity.CloneVT()
+				removed.State = clusterpb.Drive_REMOVED
+				f.Source.Update(&clusterpb.MapUpdate{Drives: []*clusterpb.Drive{removed}})
+			}
+		}
+		if err := fencer.FenceGroup(f.Context(), group); err != nil {
+			f.Errorf("fence of all drives that were not removed: %v", err)
+		}
 	})
 }
 
