@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	isLong          = flag.Bool("long", false, "run TestLongRun, and every phase of the schedules with ranges of 4 KiB")
+	isLong          = flag.Bool("long", false, "run TestLongRun, and the slow variants of the tests with ranges of 4 KiB")
 	longRunTest     = flag.String("long-test", "TestSchedules", "the seeded test that TestLongRun runs")
 	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of schedules that failed or reported an undecodable stripe")

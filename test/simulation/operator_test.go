@@ -57,6 +57,9 @@ func TestOperatorBesideDamage(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 15))
 		options := drawOptions(seed, random)
 		options.ChangeBufferBytes = 0
+		if !*isLong {
+			delete(options.Settings, "range_max_bytes") // Hundreds of ranges take minutes of CPU.
+		}
 		s := newSimulation(t, options)
 		s.plan = &schedule{injector: s.injector, cluster: s.cluster, random: random, suspectIndexDisks: map[int]bool{}}
 		offset := drawDuration(random, quietDuration, faultDuration/2)
