@@ -183,3 +183,26 @@ A long search can also mean a history that is not linearizable, so the six could
 an unacknowledged version can take any later position. The model now rejects a position at once if a listing contradicts it, and
 ignores an unacknowledged version that no listing shows. Its verdicts equal those of the plain model on 5,000 random histories. Seed 202074
 searched for over 6 minutes again without that pruning. With it, all six seeds pass. The original histories were not kept.
+
+## Release 0.4.0
+
+The deletions, operator commands, prolonged faults and final recovery come from the [unreleased tree](unapplied-work.md), whose `journal/simulation.md` explains their design.
+These checks are stricter than in either tree:
+
+| Before | Now |
+| --- | --- |
+| The harness attested every store whenever a check failed after the loss of a site and a voter. | Status must ask for it for 5 s, and the store must be one of five undamaged voters or lack a witness. |
+| A read-back could fail for 2 minutes. | 20 s after the faults or an attestation, and never in a healthy cluster |
+| A refused write could take effect, and an outage could refuse every write. | Both fail. |
+| A report of unrecoverable data passed. | It [fails](bug-log-reported-unreferenced-stripes-as-unrecoverable.md). |
+| The first loss of metadata waited for a recent recovery point, and later did not read it. | The first status must show at most 10 s, unless the change buffers are small. Its point bounds the loss. |
+| Any refusal for a single survivor was overridden. | One survivor must be ahead of all others. That also happens with four survivors under load (seed 20). |
+
+Of 174 schedules, 167 passed, while the other fixes of the release were landing. Most had seeds below 110 or from 900000, and 16 had seeds that had failed in the unreleased tree.
+5 showed an [open bug](bug-checkpoints-of-many-ranges-delay-erasure.md). The operator beside damage passed 12 seeds, the masked faults 24, and the undelete with an erasure 6.
+
+Seeds 20 and 36 each failed once through errors of the harness: it replaced `root-key.json` 0.5 s before the loss, and ignored the remedy of nodes without a cluster map.
+The tests of the unreleased tree for its seed 1907 showed [two delays of repair](bug-lost-stripe-delayed-repair.md).
+
+The upgrade from the 0.3.0 binary (`TestUpgradeFromPreviousReleaseUnderLoad`) passed one of two runs, on a machine with a load average of 600 to 1,100. In the other, eight DELETEs
+ended with 500 after 10 s while a site restarted, and 19% of the PUTs were refused as overloaded. The history had no other violation. The cause was not isolated.

@@ -13,7 +13,8 @@ It also calls itself 0.4.0 with cluster version 5, but its formats differ from t
 | Object Lock, encryption at rest, erasure by key, the admin certificate as a second factor | Left out, because they are features |
 | A link scheduler, hedged index reads, shorter stripe intervals, repair from local parity | Left out, because they are speed work |
 | Explicit replica states, and other package boundaries | Left out, because no fix needs them |
-| A simulation with prolonged faults, deletions and a final recovery | Not ported. Before the fixes of that tree, it failed 63 of 80 schedules. |
+| A simulation with prolonged faults, deletions and a final recovery | [Ported](simulation.md#release-040) without the features. Before the fixes of that tree, it failed 63 of 80 schedules. |
+| Checkpoints that share stripes | Left out, so [their bug](bug-checkpoints-of-many-ranges-delay-erasure.md) is open |
 
 ## Its measurements
 

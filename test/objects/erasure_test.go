@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/test/filesearch"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 const (
@@ -264,9 +265,19 @@ func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
 }
 
 func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
+	runWithOneLeader(t, 60, "erasure_period=45s")
+}
+
+func TestRecoveryExtentsOfHundredsOfRangesExpireWithinShortErasurePeriod(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "expected an age between 0 and erasure_period"})
+	runWithOneLeader(t, 200, "erasure_period=30s", "quarantine_period=3s", "epoch_interval=1s", "collection_interval=1s")
+}
+
+// runWithOneLeader requires that recovery extents expire while one store leads splitCount+1 ranges, with round trips of 70 ms.
+func runWithOneLeader(t *testing.T, splitCount int, settings ...string) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		var splitKeys []index.Key
-		for keyIndex := range 60 {
+		for keyIndex := range splitCount {
 			splitKeys = append(splitKeys, index.Key{BucketID: f.BucketID, Name: fmt.Sprint(keyIndex)})
 		}
 		requireError(t, f.Node(0).Index.Split(t.Context(), splitKeys), nil)
@@ -276,5 +287,5 @@ func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
 		}
 		f.Network.SetLatency(func(_, _ uint32) time.Duration { return 35 * time.Millisecond }, 0)
 		f.requireRecoveryExtentsToExpire(time.Minute)
-	}, "erasure_period=45s")
+	}, settings...)
 }
