@@ -206,3 +206,7 @@ The tests of the unreleased tree for its seed 1907 showed [two delays of repair]
 
 The upgrade from the 0.3.0 binary (`TestUpgradeFromPreviousReleaseUnderLoad`) passed one of two runs, on a machine with a load average of 600 to 1,100. In the other, eight DELETEs
 ended with 500 after 10 s while a site restarted, and 19% of the PUTs were refused as overloaded. The history had no other violation. The cause was not isolated.
+
+One random schedule on real processes (seed 2001) ran under that load too. Its history of 723,137 operations passed, but it did not converge within 3 minutes:
+the host's disk was 85% full, a scrub pass took 105 s instead of 20 s, and 342 extents still had two sites. Its later phases, with the failed link, the second site and the operator, therefore did not run;
+the scenarios with the same faults passed once each.
