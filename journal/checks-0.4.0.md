@@ -10,6 +10,7 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | The 305 ceph/s3-tests in scope | `302a82c` | All pass. |
 | 96 simulation schedules: 16 each from the seeds 900000, 900100, ... 900500 | `7bcc1e7` | All pass. Three reported an unrecoverable stripe, although every key read back. |
 | The 19 scenarios of `-faults.full`, without the random schedules | `aa56812` | 17 passed. The crash points showed [lost log lines](bug-killed-node-lost-log-lines.md), and pass since that fix. `TestHotPrefixSplitsUnderLoad` could not send its 25,000 requests per second at a load average above 100, with a correct history; at `302a82c`, it passed twice on the idle machine. |
+| `recover` and then `admin audit`, under 300 PUT/s whose date changed every 7 s, on 9 nodes | Just before `bb267aa` | Both finished while the load ran: in 169 s on an overloaded machine, and in 3 s for 40,208 keys in 203 ranges. |
 
 No such attempt followed these fixes:
 

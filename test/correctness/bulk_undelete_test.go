@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/index"
@@ -36,6 +37,8 @@ func TestRewritesOfLargeRowsLeaveNoGapInTheLog(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		f.requireSuccess(http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 		client := f.Node(0).Index
+		recoveryClient := f.NewRecoveryClient()
+		defer recoveryClient.Close()
 		readEpoch := func() uint64 { return f.Node(0).Control.Map().Header.Epoch }
 		makeKey := func(number int) index.Key { return index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)} }
 		for number := range keyCount {
@@ -64,11 +67,13 @@ func TestRewritesOfLargeRowsLeaveNoGapInTheLog(t *testing.T) {
 			startTime := time.Now()
 			var changes errgroup.Group
 			for number := range keyCount {
+				time.Sleep(200 * time.Microsecond) // The changes form several batches, of which only one may exceed the buffer.
 				changes.Go(func() error { return step.change(makeKey(number)) })
 			}
 			requireNoError(t, changes.Wait())
-			if _, err := f.undelete(recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: startTime, IsDryRun: true}); err != nil {
-				t.Errorf("undelete after the %s: %v", step.name, err)
+			request := recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: startTime, IsDryRun: true, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+			if gaps, err := recoveryClient.Undelete(t.Context(), request, func(recovery.UndeletedObject) {}); err != nil || len(gaps) > 0 {
+				t.Errorf("undelete after the %s found the gaps %v, with error %v", step.name, gaps, err)
 			}
 		}
 	})
