@@ -17,6 +17,8 @@ Both histories were in the log, with the same generations and overlapping indexe
 Whenever the set of contradicted nodes changes, control records the map version and requests checkpoints. Those supersede all checkpoints and change sets that were written
 under an earlier map, whatever their positions. Starting an incarnation in the runbook was rejected: it stops and copies every range, and depends on the operator.
 
+The test also showed that a gateway could keep routes of the discarded history, and then found no leader for those keys. It now forgets its routes when that version rises.
+
 A recovery before those checkpoints can still mix the histories. So can one of control, if its discarded history had reached a higher map version. `undelete` reads both histories.
 
 ## Test

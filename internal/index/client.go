@@ -99,6 +99,7 @@ func (c *Client) execute(ctx context.Context, operations ...*operation) error {
 	if err := errors.Join(ctx.Err(), c.ctx.Err()); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	c.routes.resetAfterFork(c.config.Source.Map().Header.GetForkVersion())
 	group := &completion{done: make(chan struct{})}
 	group.remainingCount.Store(int32(len(operations)))
 	var lastRetryTime time.Time

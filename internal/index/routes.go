@@ -19,6 +19,8 @@ type routeCache struct {
 	routes []*indexpb.Route // Immutable, and sorted by start key.
 	// updateCount tells a queued operation whether its route may have changed.
 	updateCount atomic.Uint64
+	// forkVersion is the highest argument of resetAfterFork.
+	forkVersion atomic.Uint64
 }
 
 func getRouteSpan(route *indexpb.Route) indexkey.Span {
@@ -109,6 +111,26 @@ func copyRoute(route *indexpb.Route, leaderID uint32, term uint64) *indexpb.Rout
 	return &indexpb.Route{
 		RangeId: route.RangeId, Generation: route.Generation, StartKey: route.StartKey, EndKey: route.EndKey,
 		NodeIds: route.NodeIds, LeaderNodeId: leaderID, Term: term,
+	}
+}
+
+// resetAfterFork forgets the routes once for each new Header.ForkVersion, because those of a discarded history can have
+// higher generations and further splits. The first route stays without its versions, so that find never reverts to nil.
+func (c *routeCache) resetAfterFork(forkVersion uint64) {
+	if forkVersion <= c.forkVersion.Load() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if forkVersion <= c.forkVersion.Load() {
+		return
+	}
+	c.forkVersion.Store(forkVersion)
+	c.updateCount.Add(1)
+	if len(c.routes) > 0 {
+		first := copyRoute(c.routes[0], 0, 0)
+		first.Generation = 0
+		c.routes = []*indexpb.Route{first}
 	}
 }
 
