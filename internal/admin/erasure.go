@@ -50,7 +50,7 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 	return erasure, s.recordCompletedErasure(ctx, evidence.Map)
 }
 
-// recordCompletedErasure stores that the erasure request of m is complete, unless a metadata recovery has followed m.
+// recordCompletedErasure stores that the erasure request of m is complete, unless a metadata recovery or an activation has followed m.
 // Only a control node may change the header.
 func (s *Service) recordCompletedErasure(ctx context.Context, m *cluster.Map) error {
 	requestedMs := m.Header.ErasureRequestedMs
@@ -58,10 +58,26 @@ func (s *Service) recordCompletedErasure(ctx context.Context, m *cluster.Map) er
 		return nil
 	}
 	return s.Control.ModifyHeader(ctx, func(header *clusterpb.Header) {
-		if header.RecoveryIncarnation == m.Header.RecoveryIncarnation && header.ErasureRequestedMs == requestedMs {
+		current := s.Control.Map()
+		if header.RecoveryIncarnation == m.Header.RecoveryIncarnation && header.ErasureRequestedMs == requestedMs && !reversesRemoval(m, current.Nodes, current.Drives) {
 			header.CompletedErasureMs = requestedMs
 		}
 	})
+}
+
+// reversesRemoval reports whether one of nodes or drives is removed only in previous. No completed erasure has covered it.
+func reversesRemoval(previous *cluster.Map, nodes map[uint32]*clusterpb.Node, drives map[uint64]*clusterpb.Drive) bool {
+	for nodeID, node := range nodes {
+		if node.State != clusterpb.Node_REMOVED && previous.Nodes[nodeID].GetState() == clusterpb.Node_REMOVED {
+			return true
+		}
+	}
+	for driveID, entity := range drives {
+		if entity.State != clusterpb.Drive_REMOVED && previous.Drives[driveID].GetState() == clusterpb.Drive_REMOVED {
+			return true
+		}
+	}
+	return false
 }
 
 // ReadCommitIndexes implements purge.Surveyor.

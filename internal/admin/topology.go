@@ -40,11 +40,14 @@ func (s *Service) changeTargets(
 	return change, err
 }
 
-// buildGuardedChange adds the unchanged header to the change of targets. Two changes that were approved
+// buildGuardedChange adds the header to the change of targets. Two changes that were approved
 // on the same snapshot then conflict even if their targets differ, and the second is checked again.
 func buildGuardedChange(current *health.Snapshot, targets health.Targets) *clusterpb.MapUpdate {
 	change := targets.BuildChange()
 	change.Header = current.Header.CloneVT()
+	if reversesRemoval(current.Map, targets.Nodes, targets.Drives) {
+		change.Header.CompletedErasureMs = 0
+	}
 	return change
 }
 

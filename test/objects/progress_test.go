@@ -25,6 +25,26 @@ func TestCompletedErasureStaysCompleteAfterARestart(t *testing.T) {
 	}, "audit_period=720h")
 }
 
+func TestActivationOfARemovedNodeReopensACompletedErasure(t *testing.T) {
+	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
+		f.putErasedAndKeptObjects()
+		nodeIndex := len(f.Config.Nodes) - 1
+		targets := []string{f.Config.Nodes[nodeIndex].Name}
+		f.Kill(nodeIndex)
+		f.WaitUntil(func() error {
+			time.Sleep(5 * time.Second)
+			_, err := adminapi.Remove.Call(t.Context(), f.NewAdminClient(0), adminapi.RemoveRequest{Targets: targets})
+			return err
+		})
+		f.deleteObject(erasedKey)
+		f.startErasure()
+		f.waitForErasure()
+		_, err := adminapi.Activate.Call(t.Context(), f.NewAdminClient(0), adminapi.ActivateRequest{Targets: targets})
+		requireError(t, err, nil)
+		f.requireRemainingKinds("index_store")
+	}, "audit_period=720h")
+}
+
 func TestRepairProgressAdvancesWithinAnExtent(t *testing.T) {
 	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
 		const objectBytes, minShardBytes, maxStallDuration = 48 << 20, 4 << 20, 15 * time.Second
