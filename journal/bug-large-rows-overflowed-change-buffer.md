@@ -6,7 +6,7 @@ By a model that fixed [bulk deletions](bug-one-deletion-request-overflowed-chang
 
 ## Symptom
 
-After 100 objects with rows of 60 KB were deleted at once, `undelete` reported a gap and lacked most keys. Tagging, versioned overwrites and the deletion of versions had the same effect.
+After 100 objects with rows of 60 KB were deleted at once, `undelete` reported a gap and lacked keys. Tagging, versioned overwrites and the deletion of versions also write whole rows to the log.
 
 ## Cause
 
