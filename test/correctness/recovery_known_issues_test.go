@@ -130,6 +130,7 @@ func TestRevocationTakesEffectAndFailsUntilItIsArchived(t *testing.T) {
 			_, err := callAdmin(f, 0, adminapi.RevokeKey, adminapi.KeyRequest{ID: key.ID})
 			return err
 		}
+		time.Sleep(maxLostWrites) // The recovery needs the first checkpoint of the index.
 		f.failRecoveryExtentWrites()
 		for attempt := range 2 {
 			if err := revokeKey(); err == nil || !strings.Contains(err.Error(), "the change is in effect") || f.Node(0).Control.Map().IsKeyActive(key.ID) {

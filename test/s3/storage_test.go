@@ -117,15 +117,15 @@ func TestCase18InterruptedOverwriteIsInvisibleAndReclaimed(t *testing.T) {
 	c.expectContent("key", "previous")
 }
 
-// destroyExtent overwrites all shard files of the extent that holds marker.
+// destroyExtent overwrites all shard files of the extents that hold marker. A stripe that timed out was written to two.
 func (c client) destroyExtent(marker string) {
 	paths := c.findShardFiles(marker)
 	if len(paths) == 0 {
 		c.t.Fatal("no drive has the marker")
 	}
-	extentName, _, _ := strings.Cut(filepath.Base(paths[0]), ".")
+	parseExtentName := func(path string) string { return strings.Split(filepath.Base(path), ".")[0] }
 	c.visitDriveFiles(func(path string) error {
-		if !strings.HasPrefix(filepath.Base(path), extentName) {
+		if !slices.ContainsFunc(paths, func(found string) bool { return parseExtentName(found) == parseExtentName(path) }) {
 			return nil
 		}
 		return os.WriteFile(path, make([]byte, 4096), 0o600)
