@@ -17,3 +17,4 @@ Without an intact witness, the voters that agree or were replaced must be more t
 
 ## Cost
 Availability. If a site is down, the other two lose power, and one of those returns with only one voter, the return of the first site no longer restores service. That takes a second voter, an empty store in its place, or `attest`.
+The same holds after a [stop of the nodes one by one](bug-sequential-stop-needs-the-last-voters.md).

@@ -95,8 +95,9 @@ Sites are X, Y and Z.
 | The same, with stopped nodes | All nodes are stopped. X and Z start. | All are stopped, and X is copied. X and Y start and commit. X is restored, and starts with Z. | Serves: wrong in B |
 | Staggered crashes | X crashes, and Y later. X returns and is confirmed. Z crashes. Y returns. | Y is copied while it is down. X is cut off, which looks like the crash of Z. Y starts, and commits with Z. Y is restored, and reaches only X. | Waits in A |
 | Five voters left | Four voters are down. A fifth, V, restarts. | The four are only cut off. V is copied, loses the running four and reaches the other four, and commits with them. V is restored, and reaches the running four again. | Waits in A |
+| Sequential stop | Z and one voter of Y stop, and then the other five. All return except V, one of the last two of Y. | The same stop, and the last five except V are copied. The five start, are attested, and commit. The copies are restored, and all return except V. | Waits in A |
 
-The runs B are `TestUnwitnessedRestoreServesNoOldValue`, which is expected to fail, `TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite` and `TestFourConfirmedVotersAndARestoredOneElectNoLeader`.
+The runs B are `TestUnwitnessedRestoreServesNoOldValue`, which is expected to fail, `TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite`, `TestFourConfirmedVotersAndARestoredOneElectNoLeader` and `TestAbsentVotersDoNotProveARestoredSiteAndVoter`.
 A rule must therefore refuse both runs of a pair, serve both, or refuse the commit in B.
 
 | Rule | What it breaks |
@@ -107,9 +108,15 @@ A rule must therefore refuse both runs of a pair, serve both, or refuse the comm
 | Accept a confirmed voter as a witness although it was absent | It is wrong in the third run B. Confirmation covers the commits before it, and none during a later partition. |
 | Five proved voters elect if four are confirmed, or if V's data drives agree | It is wrong in the fourth run B, with one restored machine. A silent voter may be destroyed, in which case V's rollback is beyond the bound, or only cut off, in which case it is not. |
 | V durably promises to join no quorum without one of the running four | It refuses the commit in the fourth run B. But up to that commit, B is the loss of a site and a drive just as another site and drive return, and reads stop there instead. |
+| Eight voters that agree prove a store, always or after a clean stop | It is [wrong in the fifth run B](bug-sequential-stop-needs-the-last-voters.md). |
 
 One rule would be within the bound: five proved voters could elect if the other four run and have new or rolled-back stores. It was not added, because it does nothing while a site is dark,
 and gives up the tolerance of one wrong proof when there is most reason to expect one.
+
+Evidence from outside the voters' disks could separate some pairs. Two kinds were proposed, and neither was built or tested:
+
+- A sync counter on tmpfs, which a copy of a disk lacks. It covers restarts of processes, and no reboot. It proves a restored store wrongly if the copy includes that file.
+- Nodes without a vote that release V from its promise in the fourth pair. That needs four more nodes in V's site, and does nothing for a restored site.
 
 The search for restores within the bound found one that the evidence does distinguish, [a site and one more voter](bug-restored-site-and-voter-proved-each-other.md). It is fixed.
 

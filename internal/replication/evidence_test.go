@@ -443,3 +443,72 @@ func TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite(t *testing.T) {
 		requireNoError(t, err)
 	})
 }
+
+// stopSequentially stops the nodes cleanly, and lets the remaining ones record each as absent.
+func (c *testCluster) stopSequentially(nodeIDs ...uint32) {
+	for _, nodeID := range nodeIDs {
+		time.Sleep(evidenceDelay)
+		c.Stop(nodeID)
+	}
+}
+
+func (c *testCluster) attestStores(nodeIDs ...uint32) {
+	c.t.Helper()
+	for _, nodeID := range nodeIDs {
+		_, err := c.Host(nodeID).AttestStore()
+		requireNoError(c.t, err)
+	}
+}
+
+// The running voters cannot distinguish "stopped copies" from TestEightVotersServeAfterSequentialStop. Only node 8 has the write.
+func TestAbsentVotersDoNotProveARestoredSiteAndVoter(t *testing.T) {
+	for name, isStopped := range map[string]bool{"running copies": false, "stopped copies": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				absent, lastQuorum, restored := []uint32{3, 6, 9, 2}, []uint32{5, 8, 1, 4, 7}, []uint32{5, 1, 4, 7}
+				c.put("committed", "old")
+				c.stopSequentially(absent...)
+				time.Sleep(evidenceDelay)
+				if isStopped {
+					c.stopSequentially(lastQuorum...)
+				}
+				copies := c.copyDisks(restored...)
+				if isStopped {
+					c.Start(lastQuorum...)
+					time.Sleep(evidenceDelay)
+					c.attestStores(lastQuorum...)
+				}
+				c.put("committed", "new")
+				time.Sleep(evidenceDelay)
+				c.crashAndRestore(copies)
+				c.Start(slices.Concat(absent, restored)...)
+				c.requireNoLeader()
+				c.Start(8)
+				time.Sleep(evidenceDelay)
+				c.attestStores(append(absent, 8)...)
+				c.requireValue("committed", "new")
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
+}
+
+func TestLastVoterOrAttestationRestoresServiceAfterSequentialStop(t *testing.T) {
+	running := []uint32{1, 2, 3, 4, 5, 6, 7, 9}
+	for name, restoreService := range map[string]func(*testCluster){
+		"last voter":  func(c *testCluster) { c.Start(8) },
+		"empty store": func(c *testCluster) { c.emptyDisks(8); c.Start(8) },
+		"attestation": func(c *testCluster) { c.attestStores(running...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+				c.put("committed", "a")
+				c.stopSequentially(3, 6, 9, 2, 5, 8, 1, 4, 7)
+				c.Start(running...)
+				time.Sleep(evidenceDelay)
+				restoreService(c)
+				c.requireValue("committed", "a")
+			})
+		})
+	}
+}

@@ -41,6 +41,17 @@ func TestTwoIntactSitesServeAfterStaggeredCrashes(t *testing.T) {
 	})
 }
 
+// The last quorum was a site and two voters. Without one of the two, the rest is a site and a drive.
+func TestEightVotersServeAfterSequentialStop(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "a")
+		c.stopSequentially(3, 6, 9, 2, 5, 8, 1, 4, 7)
+		c.Start(1, 2, 3, 4, 5, 6, 7, 9)
+		c.requireValue("committed", "a")
+	})
+}
+
 func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "old", expected "new"`})
 	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
