@@ -15,15 +15,16 @@ Every request carries the key, and the client cannot learn of a removal before i
 ## Fix
 
 The probe carries no credentials. Before it sends any to a node, the client reads the public list of admin addresses from up to eight other nodes,
-and skips the node if the first list omits it. A removed node no longer serves that list.
+and skips the node if the first list omits it. A removed node no longer serves that list. A model that tested this found that the nodes of a partitioned site still listed each other
+after `site-lost`, so a list from a node without control is marked, and can only exclude a node.
 
 If no other node answers, the client still uses the node. Two removed nodes with modified binaries could also vouch for each other.
 A challenge in place of the secret would close both, but nodes of 0.3.0 could not answer it during an upgrade.
 
 ## Test
 
-`TestAdminClientSendsNoSecretToARemovedNode`
+`TestAdminClientSendsNoSecretToARemovedNode`, `TestNodeWithAStaleMapDoesNotConfirmARemovedNode`
 
 ## Cost
 
-Up to eight concurrent requests before each call, and up to 3 s if all of those nodes hang.
+Up to eight concurrent requests before each call, and up to 3 s if one of them hangs while control is unavailable.

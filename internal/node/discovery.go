@@ -35,6 +35,9 @@ func (n *Node) serveScrapeTargets(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "the node's cluster map has no admin address yet", http.StatusServiceUnavailable)
 		return
 	}
+	if n.Control.HeartbeatError() != nil {
+		w.Header().Set(adminapi.StaleMapHeader, "true")
+	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(targets) // fails only if the client has disconnected
 }
