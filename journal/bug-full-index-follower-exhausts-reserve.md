@@ -13,12 +13,13 @@ Control chose and replaced voters without knowing the space of index drives.
 Heartbeats report that space. A spare without any is not chosen. A voter that has been full for 1 minute is replaced by a spare with 1.25 times the size of its stores available.
 Refusing PUTs earlier was rejected: one full drive would stop all writes of its cell.
 
-Without a spare, a follower that has been full for 1 minute and has used half its reserve sends no envelope while five other current voters have space. Its leaders treat it as dead.
-Dropping only its appends was rejected: its leaders would never become idle, and would count on it for transfers and reads.
+An attempt for cells without a spare, `9741abf`, suspended such a follower while five other voters had space. It was reverted, because a model that tested it stopped all reads in two ways.
+A suspended follower soon needs a snapshot, which it has no space for, so two of them and a site outage left no quorum. Three in one site did not resume when the link between the other sites failed.
+Suspending at most one was not tried: with a site and a drive gone, that follower is still needed.
 
 ## Test
-`TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace` and `TestFullIndexFollowerWithoutASpareStoresNoFurtherObjects`.
+`TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace`.
 
 ## Cost
-One more field in a heartbeat and in a liveness heartbeat, which release 0.3.0 ignores. A suspended follower applies no deletions either, and accepts no snapshot until its reserve is free.
-If it falls more than 64 MiB of log behind, it can vote but not acknowledge, and needs more space or an empty index directory. After each restart it follows for another minute.
+One more field in a heartbeat, which release 0.3.0 ignores. Without a large enough spare in its site, a full follower can still exhaust its reserve.
+That remains open: `TestFullIndexFollowerWithoutASpareStoresNoFurtherObjects`, marked as expected to fail, shows a follower that applies every PUT while its drive reports no free byte.

@@ -15,8 +15,6 @@ type Space struct {
 	StoreBytes     uint64
 	// LowDuration is the time for which less than the reserve has been free, rounded up.
 	LowDuration time.Duration
-	// IsReserveLow reports that less than half of the reserve is free.
-	IsReserveLow bool
 }
 
 // GetSpace returns the last measurement, or nil if the filesystem has reported none.
@@ -36,7 +34,6 @@ func (s *Store) measureSpace() {
 	reserve := min(max(usage.TotalBytes/reserveFraction, minReserveBytes), usage.TotalBytes/4)
 	space := &Space{AvailableBytes: usage.AvailBytes - min(usage.AvailBytes, reserve), StoreBytes: s.storeBytes}
 	if usage.AvailBytes < reserve {
-		space.IsReserveLow = usage.AvailBytes < reserve/2
 		space.LowDuration = driveCheckInterval
 		if previous := s.GetSpace(); previous != nil {
 			space.LowDuration += previous.LowDuration

@@ -56,8 +56,6 @@ type Config struct {
 	// DisablesEarlyFailover keeps a silent leader until its store is dead. It suits a group for which
 	// an unnecessary election costs more than a second without a leader.
 	DisablesEarlyFailover bool
-	// SuspendsWhenFull lets the store stop following its groups before it exhausts the reserve of its drive.
-	SuspendsWhenFull bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -51,8 +51,6 @@ type loopState struct {
 	logWrites            []logWrite
 	pendingLogWriteCount int
 	logStallTicks        int
-	// isSuspended is set while the store sends nothing, to keep the rest of its reserve. See updateSuspension.
-	isSuspended bool
 
 	snapshotQueue        []snapshotJob
 	sendingSnapshotCount int
@@ -203,7 +201,6 @@ func (h *Host) handleTick() {
 		}
 	}
 	h.expirePeers()
-	h.updateSuspension()
 	h.tickEvidence()
 	h.detectSlowness()
 	h.expireEarlyMessages()

@@ -47,7 +47,6 @@ type peer struct {
 	payload []byte
 	peerEvidence
 	declinesLeadership bool
-	isSpaceLow         bool
 	lastSequence       uint64
 
 	outbox      pb.Envelope
@@ -182,7 +181,7 @@ func (h *Host) sendLivenessHeartbeats() {
 }
 
 func (h *Host) queueLivenessHeartbeat(p *peer) {
-	p.outbox.Liveness = &pb.Liveness{IsSubscribed: p.HasLocalSubscription(h.tickCount), DeclinesLeadership: h.declinesLeadership(), IsSpaceLow: h.IsSpaceLow()}
+	p.outbox.Liveness = &pb.Liveness{IsSubscribed: p.HasLocalSubscription(h.tickCount), DeclinesLeadership: h.declinesLeadership()}
 	p.outbox.Liveness.Evidence = h.makeEvidenceMessage(p)
 	if payload := h.livenessPayload.Load(); payload != nil {
 		p.outbox.Liveness.Payload = *payload
@@ -201,7 +200,6 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	}
 	if heartbeat := envelope.Liveness; heartbeat != nil {
 		p.declinesLeadership = heartbeat.DeclinesLeadership
-		p.isSpaceLow = heartbeat.IsSpaceLow
 		p.payload = heartbeat.Payload
 		p.ReadLatencyFields(heartbeat, time.Since(h.startTime), &h.slowness)
 		h.handleEvidence(p, heartbeat.Evidence)
@@ -284,7 +282,7 @@ func (h *Host) sendEnvelope(p *peer) {
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.evidence.syncCount.Load()
 	// An envelope that cannot be sent is lost like one that the network drops.
-	if h.logStallTicks < diskStallTicks && !h.isSuspended && h.Err() == nil &&
+	if h.logStallTicks < diskStallTicks && h.Err() == nil &&
 		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {
 		h.metrics.sentEnvelopes.Inc()
 		h.metrics.sentMessages.Add(float64(len(p.outbox.Messages)))

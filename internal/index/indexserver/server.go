@@ -120,7 +120,7 @@ func Open(config Config) (*Server, error) {
 	s.pendingDeletions = semaphore.NewWeighted(s.computeDeletionLimit())
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
-		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true, SuspendsWhenFull: true,
+		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s},
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,

@@ -384,10 +384,8 @@ type Liveness struct {
 	Evidence            *Evidence `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// The average time that pauses of the sender add to its round trips.
 	JitterNanoseconds int64 `protobuf:"varint,8,opt,name=jitter_nanoseconds,json=jitterNanoseconds,proto3" json:"jitter_nanoseconds,omitempty"`
-	// Only the reserve of the sender's drive is free.
-	IsSpaceLow    bool `protobuf:"varint,9,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -474,13 +472,6 @@ func (x *Liveness) GetJitterNanoseconds() int64 {
 		return x.JitterNanoseconds
 	}
 	return 0
-}
-
-func (x *Liveness) GetIsSpaceLow() bool {
-	if x != nil {
-		return x.IsSpaceLow
-	}
-	return false
 }
 
 type Message struct {
@@ -987,7 +978,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x17\n" +
-	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xa0\x03\n" +
+	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xfe\x02\n" +
 	"\bLiveness\x12#\n" +
 	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
 	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +
@@ -996,9 +987,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
 	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\x12:\n" +
 	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\x12-\n" +
-	"\x12jitter_nanoseconds\x18\b \x01(\x03R\x11jitterNanoseconds\x12 \n" +
-	"\fis_space_low\x18\t \x01(\bR\n" +
-	"isSpaceLow\"\xff\x05\n" +
+	"\x12jitter_nanoseconds\x18\b \x01(\x03R\x11jitterNanoseconds\"\xff\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -80,7 +80,6 @@ func (m *Liveness) CloneVT() *Liveness {
 	r.EchoTimeNanoseconds = m.EchoTimeNanoseconds
 	r.Evidence = m.Evidence.CloneVT()
 	r.JitterNanoseconds = m.JitterNanoseconds
-	r.IsSpaceLow = m.IsSpaceLow
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -340,9 +339,6 @@ func (this *Liveness) EqualVT(that *Liveness) bool {
 		return false
 	}
 	if this.JitterNanoseconds != that.JitterNanoseconds {
-		return false
-	}
-	if this.IsSpaceLow != that.IsSpaceLow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -734,16 +730,6 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsSpaceLow {
-		i--
-		if m.IsSpaceLow {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.JitterNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JitterNanoseconds))
@@ -1341,9 +1327,6 @@ func (m *Liveness) SizeVT() (n int) {
 	}
 	if m.JitterNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JitterNanoseconds))
-	}
-	if m.IsSpaceLow {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2051,26 +2034,6 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceLow", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsSpaceLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
