@@ -19,6 +19,9 @@ Deleting the rows at the release was rejected: after an accepted loss of control
 
 The rows of a bucket that was lost without a recovery at cluster version 5 stay until the next one.
 
+A model that tested this fix created a bucket with that name first, and the recovery could then never finish. A taken name now gets a suffix
+(`TestBucketIsRestoredAlthoughItsNameIsTaken`).
+
 ## Test
 
 `TestErasureCoversTheRowsOfABucketThatARecoveryLost`, which now reads and deletes the object before the erasure, and `TestRecoveryRestoresADeletedBucketWhoseObjectsReturn`.

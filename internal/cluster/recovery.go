@@ -3,7 +3,10 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
 // MaxRecoveryPointAge is the most that a metadata recovery may lose (I16).
@@ -62,5 +65,19 @@ func (m *Map) GetFencedIncarnation() uint64 {
 // RootOwner owns the root key, and the buckets whose owner a metadata recovery has lost.
 const RootOwner = "root"
 
-// FormatRestoredBucketName returns the name under which a metadata recovery restores a bucket that control lacks.
-func FormatRestoredBucketName(bucketID uint64) string { return fmt.Sprint("recovered-", bucketID) }
+// ChooseRestoredBucketName returns the name under which a metadata recovery restores a bucket that control lacks.
+// Clients may have taken any name.
+func (m *Map) ChooseRestoredBucketName(bucketID uint64) string {
+	name := formatRestoredBucketName(bucketID)
+	for suffix := 2; m.FindBucket(name) != nil; suffix++ {
+		name = fmt.Sprint(formatRestoredBucketName(bucketID), "-", suffix)
+	}
+	return name
+}
+
+// HasRestoredName reports whether bucket has a name from ChooseRestoredBucketName.
+func HasRestoredName(bucket *clusterpb.Bucket) bool {
+	return strings.HasPrefix(bucket.Name+"-", formatRestoredBucketName(bucket.Id)+"-")
+}
+
+func formatRestoredBucketName(bucketID uint64) string { return fmt.Sprint("recovered-", bucketID) }

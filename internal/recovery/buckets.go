@@ -61,7 +61,7 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 		if err != nil {
 			return fmt.Errorf("reconcile bucket %q: %w", bucket.Name, err)
 		}
-		if exists && bucket.Name == cluster.FormatRestoredBucketName(bucketID) {
+		if exists && cluster.HasRestoredName(bucket) {
 			report.RestoredBuckets = append(report.RestoredBuckets, RestoredBucket{Name: bucket.Name, Owner: bucket.Owner, FormerName: bucket.FormerName})
 			report.LostBucketCount++
 		}

@@ -158,7 +158,7 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 	})
 }
 
-// RestoreBucket makes a bucket that is unknown or deleted active, under cluster.FormatRestoredBucketName. It needs release.Release040.
+// RestoreBucket makes a bucket that is unknown or deleted active, under Map.ChooseRestoredBucketName. It needs release.Release040.
 func (c *Client) RestoreBucket(ctx context.Context, bucketID uint64) error {
 	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RestoreBucketId{RestoreBucketId: bucketID}})
 	return err

@@ -146,14 +146,12 @@ func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string)
 // restoreBucket makes a bucket that is unknown or deleted active, so that its objects can be read and deleted.
 // MaxBucketCount does not apply, because a recovery must be able to finish.
 func (m *Machine) restoreBucket(writer Writer, bucketID uint64, nowMs int64) (*controlpb.Result, error) {
-	name, bucket := cluster.FormatRestoredBucketName(bucketID), m.workingMap.Buckets[bucketID].CloneVT()
+	name, bucket := m.workingMap.ChooseRestoredBucketName(bucketID), m.workingMap.Buckets[bucketID].CloneVT()
 	switch {
 	case bucketID == 0:
 		return reject(controlpb.Result_INVALID, "the bucket to restore has ID 0"), nil
 	case bucket != nil && bucket.State != clusterpb.Bucket_DELETED:
 		return &controlpb.Result{}, nil
-	case m.workingMap.FindBucket(name) != nil:
-		return reject(controlpb.Result_BUCKET_EXISTS, "bucket %q", name), nil
 	case bucket == nil:
 		bucket = &clusterpb.Bucket{Id: bucketID, Owner: cluster.RootOwner, CreatedMs: nowMs}
 	}

@@ -422,3 +422,15 @@ func TestIndexesSummariesAndReplicasAgreeWithTheRows(t *testing.T) {
 		t.Errorf("a filter never selected a row: %v", selectedCounts)
 	}
 }
+
+func TestBucketIsRestoredAlthoughItsNameIsTaken(t *testing.T) {
+	const lostID = 1 << 60
+	s := newSmallStore(t)
+	for _, suffix := range []string{"", "-2"} {
+		s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: fmt.Sprint("recovered-", lostID, suffix)}}}))
+	}
+	s.expectCode(controlpb.Result_OK, &controlpb.Command{Operation: &controlpb.Command_RestoreBucketId{RestoreBucketId: lostID}})
+	if bucket := s.workingMap.Buckets[lostID]; bucket.Name != fmt.Sprint("recovered-", lostID, "-3") || !cluster.HasRestoredName(bucket) {
+		t.Errorf("the restored bucket is named %q, expected the first free suffix", bucket.Name)
+	}
+}
