@@ -26,8 +26,8 @@ A starting node has no earlier reading that would reveal a step, and every age w
 | A limit that follows the time slowly | It misses clocks that were behind, and takes years to follow a real correction. |
 | Suspending deletions until an operator confirms a step | Every power loss would need one. |
 
-A rule with a date has no period. Discounting every step forever would delay it by the sum of all outages, or by decades in a cluster that was created in 1970.
-It follows a step after 30 days, in which a cluster with a wrong time would have refused every signature.
+A rule with a date has no period, and [discounts the steps since it was put](bug-date-rule-followed-wrong-clocks.md).
+Two sites that restart at once needed [a further fix](bug-two-restarted-sites-moved-the-time.md).
 
 ## Test
 

@@ -21,6 +21,9 @@ func (c *Cluster) GetCreationPermit() CreationPermit {
 	return CreationPermit(filepath.Join(c.SecurityDirectory, CreationPermitName))
 }
 
+// Issue creates the file.
+func (p CreationPermit) Issue() error { return os.WriteFile(string(p), nil, 0o600) }
+
 // IsValid reports whether the file exists, and this process can remove it. Otherwise it could be used twice.
 func (p CreationPermit) IsValid() bool {
 	_, err := os.Stat(string(p))

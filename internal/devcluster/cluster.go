@@ -91,14 +91,44 @@ func lockDirectory(directory string) (*os.File, error) {
 	return file, nil
 }
 
-func (c *Cluster) start(ctx context.Context) (err error) {
+// prepareDirectory writes the cluster file and the security directory. The root key may precede the cluster, so it issues
+// a creation permit whenever the cluster file or all the nodes' directories are missing.
+func (c *Cluster) prepareDirectory() (err error) {
+	hadConfig := !isMissing(c.ConfigPath())
 	if c.Config, err = c.options.prepareConfig(c.ConfigPath()); err != nil {
 		return err
 	}
-	if c.client, err = newHTTPClient(c.Config.S3); err != nil {
+	if _, err := c.Config.InitializeSecurity(); err != nil {
 		return err
 	}
-	if _, err := c.Config.InitializeSecurity(); err != nil {
+	if hadConfig && c.hasNodeDirectory() {
+		return nil
+	}
+	return c.Config.GetCreationPermit().Issue()
+}
+
+// hasNodeDirectory reports whether a node's directory or its parent exists. An empty one may be a bare mount point.
+func (c *Cluster) hasNodeDirectory() bool {
+	for _, node := range c.Config.Nodes {
+		for _, directory := range append([]string{node.IndexDirectory}, node.Drives...) {
+			if parent := filepath.Dir(directory); directory != "" && (!isMissing(directory) || parent != c.directory && !isMissing(parent)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, os.ErrNotExist)
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if err := c.prepareDirectory(); err != nil {
+		return err
+	}
+	if c.client, err = newHTTPClient(c.Config.S3); err != nil {
 		return err
 	}
 	if c.RootKey, err = c.Config.LoadRootKey(); err != nil {

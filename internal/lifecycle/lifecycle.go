@@ -98,13 +98,15 @@ func (e *Evaluator) hasElapsed(dayCount uint32, startMs int64) bool {
 	return cutoffMs != nil && startMs < *cutoffMs
 }
 
-// hasReachedDate reports whether dateMs is set, and has passed.
-func (e *Evaluator) hasReachedDate(dateMs *int64) bool {
-	return dateMs != nil && e.ClockHistory.DiscountSteps(e.Now, dateConfirmationPeriod).UnixMilli() >= *dateMs
+// hasReachedDate reports whether rule has a date that has passed. The signature of the request that put the rule has
+// confirmed the cluster time of that moment, so no later step forward counts.
+func (e *Evaluator) hasReachedDate(rule *clusterpb.LifecycleRule) bool {
+	return rule.ExpirationDateMs != nil && *rule.ExpirationDateMs <= min(
+		e.ClockHistory.RevertSteps(e.Now, rule.ClockOffsetMs).UnixMilli(), e.ClockHistory.DiscountSteps(e.Now, dateConfirmationPeriod).UnixMilli())
 }
 
 const (
-	// dateConfirmationPeriod is how long a step of the cluster time must last before a rule with a date follows it.
+	// dateConfirmationPeriod is how long a step of the cluster time must last before a date follows it, even in a rule that is put after the step.
 	dateConfirmationPeriod = 30 * Day
 	maxHistoryDays         = 36_500
 )
@@ -150,7 +152,7 @@ func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.Life
 		})
 	} else {
 		rule = e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-			return e.hasElapsed(rule.ExpirationDays, version.ModifiedMs) || e.hasReachedDate(rule.ExpirationDateMs)
+			return e.hasElapsed(rule.ExpirationDays, version.ModifiedMs) || e.hasReachedDate(rule)
 		})
 	}
 	if rule == nil {

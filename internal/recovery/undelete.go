@@ -74,6 +74,9 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 		return nil, err
 	}
 	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit, unarchived: unarchived}
+	if lowest, found := c.control.Map().Header.ClockHistory.FindStepBelow(request.Since, now); found {
+		u.gaps = append(u.gaps, fmt.Sprintf("of bucket %q, because the cluster time stepped back to %s", bucket.Name, lowest.UTC().Format(time.RFC3339)))
+	}
 	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
 		u.gatewayIDs = append(u.gatewayIDs, member.Id)
 	}

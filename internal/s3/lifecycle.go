@@ -37,6 +37,11 @@ func (r *request) putBucketLifecycle() error {
 		bucket.LifecycleRules = rules
 		if r.clusterMap.Supports(release.Release040) {
 			bucket.TransitionMinimumSize = minimumSize
+			for _, rule := range rules {
+				if rule.ExpirationDateMs != nil {
+					rule.ClockOffsetMs = r.clusterMap.Header.ClockHistory.GetOffsetMs()
+				}
+			}
 			return
 		}
 		for _, rule := range rules {

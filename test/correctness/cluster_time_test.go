@@ -156,3 +156,22 @@ func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
 		f.requireClusterTime(0, time.Second)
 	})
 }
+
+func TestSimultaneousRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var siteOffsets [cluster.SiteCount]atomic.Int64
+		f := newFixtureWithSiteClocks(t, &siteOffsets)
+		restarted := slices.Concat(f.ListSite(0), f.ListSite(1))
+		for _, offset := range []time.Duration{-10 * time.Minute, largeClockOffset, -largeClockOffset, 10 * time.Minute} {
+			f.requireClusterTime(0, 2*time.Second)
+			f.Crash(restarted...)
+			time.Sleep(15 * time.Second)
+			siteOffsets[0].Store(int64(offset))
+			siteOffsets[1].Store(int64(offset))
+			f.Start(restarted...)
+			f.WaitUntilReady()
+			time.Sleep(5 * time.Second)
+		}
+		f.requireClusterTime(0, time.Second)
+	})
+}

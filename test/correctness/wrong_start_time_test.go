@@ -1,6 +1,7 @@
 package correctness
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,21 +24,7 @@ func TestStartOfAllNodesWithWrongClocksEndsNoPeriodEarly(t *testing.T) {
 }
 
 func restartWithClockOffsets(t *testing.T, writeOffset, laterOffset time.Duration) {
-	var clockOffset atomic.Int64
-	f := newFixture(t, testcluster.Options{
-		Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"collection_interval": "2s", "epoch_interval": "1s", "extent_max_age": "3s"},
-		ModifyEnvironment: func(_ int, environment *node.Environment) {
-			environment.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
-		},
-	})
-	restartNodes := func(offset time.Duration) {
-		f.Crash(f.ListNodes()...)
-		clockOffset.Store(int64(offset))
-		f.Start(f.ListNodes()...)
-		f.WaitUntilReady()
-		time.Sleep(8 * time.Second)
-		f.requireClusterTime(offset, time.Second)
-	}
+	f, restartNodes := newFixtureWithClockOffset(t)
 	f.putRules(
 		"<Prefix>days</Prefix>", "<Expiration><Days>2</Days></Expiration>",
 		"<Prefix>date</Prefix>", "<Expiration><Date>"+time.Now().AddDate(0, 0, 2).UTC().Format("2006-01-02")+"T00:00:00Z</Date></Expiration>",
@@ -68,4 +55,60 @@ func restartWithClockOffsets(t *testing.T, writeOffset, laterOffset time.Duratio
 	if hasExtent() {
 		t.Error("the quarantine has not ended after 32 days")
 	}
+}
+
+// newFixtureWithClockOffset also returns a function that restarts all nodes with wall clocks that are off by offset.
+func newFixtureWithClockOffset(t *testing.T) (*fixture, func(offset time.Duration)) {
+	var clockOffset atomic.Int64
+	f := newFixture(t, testcluster.Options{
+		Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"collection_interval": "2s", "epoch_interval": "1s", "extent_max_age": "3s"},
+		ModifyEnvironment: func(_ int, environment *node.Environment) {
+			environment.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+		},
+	})
+	restartNodes := func(offset time.Duration) {
+		f.Crash(f.ListNodes()...)
+		clockOffset.Store(int64(offset))
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		time.Sleep(8 * time.Second)
+		f.requireClusterTime(offset, time.Second)
+	}
+	return f, restartNodes
+}
+
+func TestDateRuleFollowsNoStepAfterItWasPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithClockOffset(t)
+		key := f.putObjects(0, "date", 1)[0]
+		// The rule must not be early by this step back, which precedes it.
+		f.setClockOffset(largeClockOffset, f.ListNodes()...)
+		time.Sleep(5 * time.Second)
+		restartNodes(0)
+		f.putRules("<Prefix>date</Prefix>", "<Expiration><Date>"+time.Now().AddDate(0, 0, 50).UTC().Format("2006-01-02")+"T00:00:00Z</Date></Expiration>")
+		restartNodes(largeClockOffset)
+		f.runWithClocksAhead(40, f.ListNodes()...)
+		restartNodes(0)
+		f.requireEntries("Version:" + key)
+		f.runWithClocksAhead(52, f.ListNodes()...)
+		f.requireEntries("")
+	})
+}
+
+func TestUndeleteReportsAGapAfterAStepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithClockOffset(t)
+		key := f.putObjects(0, "deleted", 1)[0]
+		time.Sleep(20 * time.Second)
+		since := time.Now()
+		time.Sleep(10 * time.Second)
+		restartNodes(-largeClockOffset)
+		requireNoError(t, f.Node(0).Store.Delete(t.Context(), f.toAddress(key), object.Conditions{}))
+		restartNodes(0)
+		_, gaps, err := f.undeleteSince(since)
+		requireNoError(t, err)
+		if !strings.Contains(strings.Join(gaps, "; "), "stepped back") {
+			t.Errorf("gaps are %q, expected one for the step", gaps)
+		}
+	})
 }

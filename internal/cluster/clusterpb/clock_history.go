@@ -25,8 +25,8 @@ func (h *ClockHistory) DiscountSteps(now time.Time, period time.Duration) time.T
 	if h == nil {
 		return now
 	}
-	// The cutoff is the lowest cluster time since startMs. A step that h lacks can make now too high.
-	startMs := min(now.UnixMilli()-h.GetOffsetMs(), h.ElapsedMs+MaxUnrecordedTime.Milliseconds()) - period.Milliseconds()
+	// The cutoff is the lowest cluster time since startMs.
+	startMs := h.computeElapsedMs(now) - period.Milliseconds()
 	cutoffMs, startOffsetMs := now.UnixMilli()-period.Milliseconds(), int64(0)
 	for _, step := range h.Steps {
 		if step.ElapsedMs <= startMs {
@@ -37,6 +37,46 @@ func (h *ClockHistory) DiscountSteps(now time.Time, period time.Duration) time.T
 		}
 	}
 	return time.UnixMilli(min(cutoffMs, startMs+startOffsetMs) + period.Milliseconds())
+}
+
+// IsContinuedBy reports whether now can be the reading of a clock that has followed every step of h. It must not precede
+// the last update, and must be too early for a clock that has missed a step back.
+func (h *ClockHistory) IsContinuedBy(now time.Time) bool {
+	hasReached := func(offsetMs int64) bool { return now.Add(time.Minute).UnixMilli() >= h.ElapsedMs+offsetMs }
+	previousOffsetMs := int64(0)
+	for _, step := range h.Steps {
+		if previousOffsetMs > h.GetOffsetMs()+time.Minute.Milliseconds() && hasReached(previousOffsetMs) {
+			return false
+		}
+		previousOffsetMs = step.OffsetMs
+	}
+	return hasReached(h.GetOffsetMs())
+}
+
+// RevertSteps returns what now would be without the steps since the history had offsetMs. A nil history has no steps.
+func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
+	if h == nil {
+		return now
+	}
+	return time.UnixMilli(h.computeElapsedMs(now) + offsetMs)
+}
+
+// computeElapsedMs returns the elapsed time at now. A step that h lacks can make now too high.
+func (h *ClockHistory) computeElapsedMs(now time.Time) int64 {
+	return min(now.UnixMilli()-h.GetOffsetMs(), h.ElapsedMs+MaxUnrecordedTime.Milliseconds())
+}
+
+// FindStepBelow returns the lowest time before since to which the cluster time has stepped back in the last now - since
+// of elapsed time. found is false if there is no such step.
+func (h *ClockHistory) FindStepBelow(since, now time.Time) (lowest time.Time, found bool) {
+	lowestMs, previousOffsetMs := since.UnixMilli(), int64(0)
+	for _, step := range h.GetSteps() {
+		if step.OffsetMs < previousOffsetMs && step.ElapsedMs >= h.computeElapsedMs(now)-now.Sub(since).Milliseconds() {
+			lowestMs = min(lowestMs, step.ElapsedMs+step.OffsetMs)
+		}
+		previousOffsetMs = step.OffsetMs
+	}
+	return time.UnixMilli(lowestMs), lowestMs < since.UnixMilli()
 }
 
 // HasSameSteps reports whether h and other differ only in the elapsed time.

@@ -2306,8 +2306,10 @@ type LifecycleRule struct {
 	NewerNoncurrentVersions uint32                 `protobuf:"varint,12,opt,name=newer_noncurrent_versions,json=newerNoncurrentVersions,proto3" json:"newer_noncurrent_versions,omitempty"`
 	UploadDays              uint32                 `protobuf:"varint,13,opt,name=upload_days,json=uploadDays,proto3" json:"upload_days,omitempty"`
 	HasEmptyPrefixElement   bool                   `protobuf:"varint,14,opt,name=has_empty_prefix_element,json=hasEmptyPrefixElement,proto3" json:"has_empty_prefix_element,omitempty"` // In its Filter element. Needs release.Release040.
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// With expiration_date_ms: the offset of the ClockHistory when the rule was put. Zero before release.Release040.
+	ClockOffsetMs int64 `protobuf:"zigzag64,15,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LifecycleRule) Reset() {
@@ -2436,6 +2438,13 @@ func (x *LifecycleRule) GetHasEmptyPrefixElement() bool {
 		return x.HasEmptyPrefixElement
 	}
 	return false
+}
+
+func (x *LifecycleRule) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
 }
 
 type AccessKey struct {
@@ -3721,7 +3730,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aDELETED\x10\x01\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb7\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xdf\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aenabled\x18\x02 \x01(\bR\aenabled\x12,\n" +
@@ -3738,7 +3747,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x19newer_noncurrent_versions\x18\f \x01(\rR\x17newerNoncurrentVersions\x12\x1f\n" +
 	"\vupload_days\x18\r \x01(\rR\n" +
 	"uploadDays\x127\n" +
-	"\x18has_empty_prefix_element\x18\x0e \x01(\bR\x15hasEmptyPrefixElementB\x14\n" +
+	"\x18has_empty_prefix_element\x18\x0e \x01(\bR\x15hasEmptyPrefixElement\x12&\n" +
+	"\x0fclock_offset_ms\x18\x0f \x01(\x12R\rclockOffsetMsB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +

@@ -571,6 +571,7 @@ func (m *LifecycleRule) CloneVT() *LifecycleRule {
 	r.NewerNoncurrentVersions = m.NewerNoncurrentVersions
 	r.UploadDays = m.UploadDays
 	r.HasEmptyPrefixElement = m.HasEmptyPrefixElement
+	r.ClockOffsetMs = m.ClockOffsetMs
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*Tag, len(rhs))
 		for k, v := range rhs {
@@ -1891,6 +1892,9 @@ func (this *LifecycleRule) EqualVT(that *LifecycleRule) bool {
 		return false
 	}
 	if this.HasEmptyPrefixElement != that.HasEmptyPrefixElement {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4120,6 +4124,11 @@ func (m *LifecycleRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetMs)<<1)^uint64((m.ClockOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HasEmptyPrefixElement {
 		i--
 		if m.HasEmptyPrefixElement {
@@ -5889,6 +5898,9 @@ func (m *LifecycleRule) SizeVT() (n int) {
 	}
 	if m.HasEmptyPrefixElement {
 		n += 2
+	}
+	if m.ClockOffsetMs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11213,6 +11225,27 @@ func (m *LifecycleRule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEmptyPrefixElement = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockOffsetMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,8 @@ const (
 	maxClockSampleDelay = 500 * time.Millisecond
 	// clockTolerance is how far the cluster time may be from the median before it is stepped.
 	clockTolerance = 50 * time.Millisecond
+	// thirdSiteTimeout is how long two sites without a cluster time wait for the third, which may have kept it.
+	thirdSiteTimeout = 4 * time.Second
 )
 
 // timeSource derives the cluster time on the leader from the wall clocks in heartbeats.
@@ -32,7 +34,8 @@ const (
 // move the time by more than a minute, or the time is unknown, the clocks therefore vote without their steps and start
 // offsets, unless isStepConfirmed.
 //
-// A new leader starts from the time that its node had from the previous one. No stored time binds the vote, so a time that
+// A new leader starts from the time that its node had from the previous one. If it has none, the start offsets refer to
+// the time of a site that kept running. No stored time binds the vote, so a time that
 // was wrong has no effect after the clocks are corrected. The clock history keeps it from ending a period early.
 type timeSource struct {
 	*control.Clock
@@ -43,6 +46,8 @@ type timeSource struct {
 	steps   *stepDetector
 	// siteTimesNs holds the vote of each site, if the last ones established no time.
 	siteTimesNs []int64
+	// firstVoteAt is when two sites first had a vote while the time was unknown.
+	firstVoteAt time.Time
 }
 
 type clockSample struct {
@@ -52,6 +57,8 @@ type clockSample struct {
 	// It is zero once the two have agreed.
 	startOffsetNs  int64
 	hasStartOffset bool
+	// clusterTimeNs is the node's cluster time, if its wall clock confirms that with or without its steps.
+	clusterTimeNs int64
 	// elapsedNs is the node's boot clock plus bootOriginNs, which made it equal to that of the stepDetector at the first sample.
 	elapsedNs, bootOriginNs int64
 	receivedAt              time.Time
@@ -68,6 +75,25 @@ func (s clockSample) extrapolateWithoutOffsetsNs() int64 {
 
 func (s clockSample) extrapolateElapsedNs() int64 {
 	return s.elapsedNs + int64(time.Since(s.receivedAt))
+}
+
+// extrapolateClusterTimeNs returns zero if the sample has no cluster time.
+func (s clockSample) extrapolateClusterTimeNs() int64 {
+	if s.clusterTimeNs == 0 {
+		return 0
+	}
+	return s.clusterTimeNs + int64(time.Since(s.receivedAt))
+}
+
+// setStartOffset compares the sampled wall clock with the cluster time referenceNs, unless that is zero.
+func (s *clockSample) setStartOffset(referenceNs int64) {
+	switch {
+	case referenceNs == 0:
+	case control.AreClocksClose(s.extrapolateNs(), referenceNs):
+		s.startOffsetNs, s.hasStartOffset = 0, true
+	case !s.hasStartOffset:
+		s.startOffsetNs, s.hasStartOffset = s.extrapolateWithoutStepsNs()-referenceNs, true
+	}
 }
 
 func newTimeSource(nodeClock *control.Clock) *timeSource {
@@ -98,12 +124,10 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 	sample.elapsedNs = heartbeat.GetBootClockNs() + sample.bootOriginNs
 	sample.wallTimeNs, sample.stepNs, sample.receivedAt = heartbeat.WallTimeNs, heartbeat.WallClockStepNs, time.Now()
 	// The sender's cluster time comes first, so that the nodes can correct a leader that has started from a wrong one.
-	switch referenceNs := cmp.Or(heartbeat.ClusterTimeNs, nowNs); {
-	case referenceNs == 0:
-	case control.AreClocksClose(sample.wallTimeNs, referenceNs):
-		sample.startOffsetNs, sample.hasStartOffset = 0, true
-	case !sample.hasStartOffset:
-		sample.startOffsetNs, sample.hasStartOffset = sample.wallTimeNs-sample.stepNs-referenceNs, true
+	sample.setStartOffset(cmp.Or(heartbeat.ClusterTimeNs, nowNs))
+	sample.clusterTimeNs = 0
+	if control.AreClocksClose(sample.wallTimeNs-sample.stepNs, heartbeat.ClusterTimeNs) || control.AreClocksClose(sample.wallTimeNs, heartbeat.ClusterTimeNs) {
+		sample.clusterTimeNs = heartbeat.ClusterTimeNs
 	}
 	s.samples[nodeID] = sample
 	if nowNs == 0 {
@@ -125,6 +149,9 @@ func (s *timeSource) followVote(m *cluster.Map) int64 {
 		s.steps.clock.Adjust(elapsedNs-int64(maxClockSampleDelay), elapsedNs+int64(maxClockSampleDelay))
 	}
 	currentNs, wallClocks := s.ReadNs(), s.listSiteClocks(m, clockSample.extrapolateNs)
+	if currentNs == 0 && !s.prepareFirstVote(m, len(wallClocks)) {
+		return 0
+	}
 	timeNs := chooseClusterTime(wallClocks, currentNs)
 	if currentNs == 0 || timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
 		if !isStepConfirmed(timeNs, wallClocks, s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs)) {
@@ -143,6 +170,41 @@ func (s *timeSource) followVote(m *cluster.Map) int64 {
 		slices.Sort(s.siteTimesNs)
 	}
 	return timeNs
+}
+
+// prepareFirstVote gives restarted nodes their start offsets from a site that kept the time, and reports whether
+// siteCount sites may establish the unknown time now.
+func (s *timeSource) prepareFirstVote(m *cluster.Map, siteCount int) bool {
+	if m.Header.GetClockHistory() == nil || siteCount < cluster.SiteCount-1 {
+		return true
+	}
+	if s.firstVoteAt.IsZero() {
+		s.firstVoteAt = time.Now()
+	}
+	runningNs := s.findRunningTime(m)
+	for nodeID, sample := range s.samples {
+		if !sample.hasStartOffset {
+			sample.setStartOffset(runningNs)
+			s.samples[nodeID] = sample
+		}
+	}
+	return runningNs != 0 || siteCount == cluster.SiteCount || time.Since(s.firstVoteAt) >= thirdSiteTimeout
+}
+
+// findRunningTime returns the cluster time that most nodes of a site have kept. It returns zero if there is none, or
+// two sites disagree. The clock history must confirm it, because a site that was paused or cut off can have a wrong one.
+func (s *timeSource) findRunningTime(m *cluster.Map) (runningNs int64) {
+	for _, clocks := range s.listSiteClocks(m, clockSample.extrapolateClusterTimeNs) {
+		siteNs := findMedian(clocks)
+		if siteNs == 0 || !m.Header.ClockHistory.IsContinuedBy(time.Unix(0, siteNs)) {
+			continue
+		}
+		if runningNs != 0 && !control.AreClocksClose(runningNs, siteNs) {
+			return 0
+		}
+		runningNs = siteNs
+	}
+	return runningNs
 }
 
 // reportTime sets the times in the response to a heartbeat.

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func TestChooseClusterTime(t *testing.T) {
@@ -58,6 +59,45 @@ func TestRestartedLeaderIgnoresStepsOfRunningNodes(t *testing.T) {
 		}
 		if !control.AreClocksClose(source.ReadNs(), time.Now().UnixNano()) {
 			t.Errorf("senders %v: the cluster time is %v, expected %v", senderIDs, time.Unix(0, source.ReadNs()), time.Now())
+		}
+	}
+}
+
+func TestRestartedLeaderUsesOnlyAConfirmedTimeOfARunningSite(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartedOffset, runningOffset, outage time.Duration
+		hasStepBack                            bool
+	}{
+		"restarted sites are ahead":           {restartedOffset: time.Hour},
+		"restarted sites are behind":          {restartedOffset: -time.Hour},
+		"clocks stopped during the outage":    {restartedOffset: -time.Hour, outage: time.Hour},
+		"the running site was paused":         {runningOffset: -time.Hour},
+		"the running site missed a step back": {runningOffset: time.Hour, hasStepBack: true},
+	} {
+		for _, senderIDs := range [][]uint32{{1, 2, 3}, {3, 1, 2}, {1, 3, 2}} {
+			m := cluster.NewEmptyMap()
+			m.Nodes = map[uint32]*clusterpb.Node{1: {Site: 0}, 2: {Site: 1}, 3: {Site: 2}}
+			storedTime := time.Now().Add(-test.outage)
+			m.Header.ClusterVersion = uint32(release.Release040)
+			m.Header.ClockHistory = &clusterpb.ClockHistory{ElapsedMs: storedTime.UnixMilli()}
+			if test.hasStepBack {
+				m.Header.ClockHistory.ElapsedMs += test.runningOffset.Milliseconds()
+				m.Header.ClockHistory.AddStep(storedTime.UnixMilli())
+			}
+			source := newTimeSource(control.NewClock(time.Now))
+			for _, nodeID := range senderIDs {
+				heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: time.Now().Add(test.restartedOffset).UnixNano()}
+				if nodeID == 3 {
+					heartbeat.WallTimeNs = time.Now().Add(test.runningOffset).UnixNano()
+					heartbeat.ClusterTimeNs = heartbeat.WallTimeNs
+				}
+				source.recordHeartbeat(m, nodeID, heartbeat)
+				m.Header.ClockHistory = source.updateTime(m, false)
+			}
+			source.updateTime(m, false)
+			if !control.AreClocksClose(source.ReadNs(), time.Now().UnixNano()) {
+				t.Errorf("%s, senders %v: the cluster time is %v, expected %v", name, senderIDs, time.Unix(0, source.ReadNs()), time.Now())
+			}
 		}
 	}
 }
