@@ -122,3 +122,22 @@ func TestEqualDateMatchesAnOverwriteOnlyOnceItsTimeIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallStepBackOfAllClocksRepeatsNoLastModified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = -8 * time.Second
+		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})
+		f.requireSuccess(http.MethodPut, "other", "raises the time floor")
+		f.stepWallClocks(offset, f.ListNodes()...)
+		time.Sleep(3 * time.Second)
+		f.requireSuccess(http.MethodPut, "key", "cached")
+		modified := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
+		time.Sleep(2 * time.Second)
+		f.requireSuccess(http.MethodPut, "key", "new")
+		if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", modified); actual.status != http.StatusOK {
+			t.Errorf("the date of the replaced object gave %d, expected 200", actual.status)
+		}
+		time.Sleep(80 * time.Second)
+		f.requireClusterTime(offset, time.Second)
+	})
+}

@@ -19,6 +19,8 @@ const (
 	maxClockSampleDelay = 500 * time.Millisecond
 	// clockTolerance is how far the cluster time may be from the median before it is stepped.
 	clockTolerance = 50 * time.Millisecond
+	// slewDivisor limits a correction backwards of up to a minute to this fraction of the elapsed time.
+	slewDivisor = 10
 	// thirdSiteTimeout is how long two sites without a cluster time wait for the third, which may have kept it.
 	thirdSiteTimeout = 4 * time.Second
 )
@@ -48,6 +50,8 @@ type timeSource struct {
 	siteTimesNs []int64
 	// firstVoteAt is when two sites first had a vote while the time was unknown.
 	firstVoteAt time.Time
+	// adjustedAt is when the time last followed a vote.
+	adjustedAt time.Time
 }
 
 type clockSample struct {
@@ -161,7 +165,7 @@ func (s *timeSource) followVote(m *cluster.Map) int64 {
 	s.siteTimesNs = nil
 	if timeNs != 0 {
 		if _, isStep := s.steps.compareTime(m.Header.GetClockHistory(), timeNs); !isStep {
-			s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
+			s.adjustTime(m, timeNs)
 		}
 	} else if currentNs == 0 && len(wallClocks) >= cluster.SiteCount-1 {
 		for _, clocks := range wallClocks {
@@ -170,6 +174,20 @@ func (s *timeSource) followVote(m *cluster.Map) int64 {
 		slices.Sort(s.siteTimesNs)
 	}
 	return timeNs
+}
+
+// adjustTime moves the cluster time to timeNs, but only slows it down if that is up to a minute earlier. After such a step,
+// the time floor of a range would give all writes the same Last-Modified until the time had caught up.
+func (s *timeSource) adjustTime(m *cluster.Map, timeNs int64) {
+	currentNs := s.ReadNs()
+	if currentNs == 0 && m.Header.GetClockHistory() != nil {
+		currentNs = s.findRunningTime(m)
+	}
+	if currentNs > timeNs+int64(clockTolerance) && control.AreClocksClose(timeNs, currentNs) {
+		timeNs = max(timeNs, currentNs-int64(clockTolerance+min(time.Since(s.adjustedAt), time.Second)/slewDivisor))
+	}
+	s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
+	s.adjustedAt = time.Now()
 }
 
 // prepareFirstVote gives restarted nodes their start offsets from a site that kept the time, and reports whether
