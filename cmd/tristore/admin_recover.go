@@ -214,7 +214,7 @@ func printRecoveryWarnings(output io.Writer, report recovery.Report) {
 		fmt.Fprintf(output, "  %s %q\n", key.Bucket, key.Key)
 	}
 	if report.UncheckedGroupCount > 0 {
-		fmt.Fprintf(output, "WARNING: most drives of %d placement groups do not answer, so their deleted extents are unknown. Repeat this command when they do.\n", report.UncheckedGroupCount)
+		fmt.Fprintf(output, "WARNING: keys in %d placement groups may refer to deleted extents. To list them, run 'tristore admin recover --confirm' when all drives answer.\n", report.UncheckedGroupCount)
 	}
 }
 

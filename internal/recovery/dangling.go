@@ -31,15 +31,14 @@ type DanglingKey struct {
 // reportDanglingKeys audits the whole index, and repairs what it can. The recovered rows can precede the deletion of their extents, and so can the
 // extent table, so the shard files decide whether an extent exists.
 func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
-	isDeleted, uncheckedGroupCount, err := c.findExtentsWithoutFiles(ctx)
+	table, isUnchecked, err := c.findExtentsWithoutFiles(ctx)
 	if err != nil {
 		return fmt.Errorf("compare the extent table with the drives: %w", err)
 	}
-	table := filteredTable{c.control, isDeleted}
 	entries, err := audit.ListDangling(ctx, c.index, table)
 	if err == nil && len(entries) > 0 {
 		c.reportProgress("%d records are in deleted extents; searching for their repacked copies", len(entries))
-		if err := c.relocateToRepackedCopies(ctx, entries, isDeleted); err != nil {
+		if err := c.relocateToRepackedCopies(ctx, entries, table); err != nil {
 			return fmt.Errorf("repeat the lost relocations: %w", err)
 		}
 		entries, err = audit.ListDangling(ctx, c.index, table)
@@ -49,27 +48,57 @@ func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 	}
 	var keys []DanglingKey
 	for _, entry := range entries {
+		if table.isUndecided[entry.ExtentID] {
+			isUnchecked[cluster.ExtentGroupID(entry.ExtentID)] = true
+			continue
+		}
 		keys = append(keys, DanglingKey{Bucket: formatBucket(c.control.Map(), entry.BucketID), Key: entry.Key})
 	}
-	report.DanglingKeys, report.UncheckedGroupCount = slices.Compact(keys), uncheckedGroupCount
+	report.DanglingKeys, report.UncheckedGroupCount = slices.Compact(keys), len(isUnchecked)
 	return nil
 }
 
-// filteredTable omits the extents in isDeleted from the results of GetExtents.
+// filteredTable omits the extents that may be deleted from the results of GetExtents.
 type filteredTable struct {
 	cluster.ExtentTable
 	isDeleted map[uint64]bool
+	// isUndecided holds the extents that lack files, and that only silent drives or a final seal could show to be readable.
+	isUndecided map[uint64]bool
+}
+
+func (t filteredTable) isOmitted(extentID uint64) bool {
+	return t.isDeleted[extentID] || t.isUndecided[extentID]
+}
+
+// classifyExtent records whether row may be deleted. Of the listed slots of its group, those in present have its file.
+// A drive that was offline during a deletion keeps its file.
+func (t filteredTable) classifyExtent(row *clusterpb.Extent, group *clusterpb.Group, present, listed erasure.SlotSet) {
+	absent := listed.Subtract(present)
+	if row.BlockCount == 0 && present.IsEmpty() || row.BlockCount > 0 && provesDeletion(row, present, absent) {
+		t.isDeleted[row.Id] = true
+		return
+	}
+	absent = absent.Subtract(row.MissingSlots())
+	var isUndecided bool
+	if geometry := erasure.Geometry(row.Geometry); row.BlockCount > 0 {
+		isUndecided = !absent.Intersect(geometry.Slots()).IsEmpty() && !geometry.IsDecodable(present)
+	} else {
+		isUndecided = !erasure.CanGroupAcknowledge(len(group.DriveIds), cluster.SelectSlots(group, func(uint64) bool { return true }).Subtract(absent))
+	}
+	if isUndecided {
+		t.isUndecided[row.Id] = true
+	}
 }
 
 func (t filteredTable) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error) {
 	rows, err := t.ExtentTable.GetExtents(ctx, extentIDs)
-	return slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return t.isDeleted[row.Id] }), err
+	return slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return t.isOmitted(row.Id) }), err
 }
 
-// findExtentsWithoutFiles returns the object extents whose rows remain although their shard files are deleted, and the
-// number of placement groups for which too few drives answer to tell.
-func (c *Client) findExtentsWithoutFiles(ctx context.Context) (isDeleted map[uint64]bool, uncheckedGroupCount int, err error) {
-	isDeleted = map[uint64]bool{}
+// findExtentsWithoutFiles returns a table without the object extents whose shard files may be deleted, and the
+// placement groups for which too few drives answer to tell.
+func (c *Client) findExtentsWithoutFiles(ctx context.Context) (table filteredTable, isUnchecked map[uint32]bool, err error) {
+	table, isUnchecked = filteredTable{c.control, map[uint64]bool{}, map[uint64]bool{}}, map[uint32]bool{}
 	clusterMap := c.control.Map()
 	otherDrives := c.findNonMemberDrives(ctx, clusterMap)
 	var mutex sync.Mutex
@@ -92,20 +121,17 @@ func (c *Client) findExtentsWithoutFiles(ctx context.Context) (isDeleted map[uin
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !isConclusive {
-				uncheckedGroupCount++
+				isUnchecked[group.Id] = true
 				return ctx.Err()
 			}
 			for _, row := range rows {
-				present := holders[row.Id]
-				if row.BlockCount == 0 && present.IsEmpty() || row.BlockCount > 0 && provesDeletion(row, present, listed.Subtract(present)) {
-					isDeleted[row.Id] = true
-				}
+				table.classifyExtent(row, group, holders[row.Id], listed)
 			}
 			return nil
 		})
 	}
 	err = checks.Wait()
-	return isDeleted, uncheckedGroupCount, err
+	return table, isUnchecked, err
 }
 
 // findNonMemberDrives returns, by group ID, the drives that have files of a placement group without a slot in it. If control

@@ -59,7 +59,7 @@ type Report struct {
 	RestoredBuckets []RestoredBucket `json:"restored_buckets,omitempty"`
 	// DanglingKeys lists all keys with a version or a part whose data is deleted.
 	DanglingKeys []DanglingKey `json:"dangling_keys,omitempty"`
-	// UncheckedGroupCount counts the placement groups whose keys it may omit, because most of their drives do not answer.
+	// UncheckedGroupCount counts the placement groups whose keys it may omit, because drives do not answer or seals are pending.
 	UncheckedGroupCount int `json:"unchecked_group_count,omitempty"`
 	// ReopenedGroupCount counts the placement groups that an unfinished recovery of control had left fenced.
 	ReopenedGroupCount int `json:"reopened_group_count,omitempty"`

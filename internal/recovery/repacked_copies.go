@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,78 +20,123 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/audit"
 )
 
+// relocationsPerMutation bounds the size of one mutation.
+const relocationsPerMutation = 256
+
 // relocateToRepackedCopies repeats the relocations that a recovery has lost, for the dangling entries whose records the
 // repacker has copied. Nothing refers to those copies, so the collector would delete them after the release.
-// isDeleted is a result of findExtentsWithoutFiles.
-func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.DanglingEntry, isDeleted map[uint64]bool) error {
-	danglingExtentIDs := map[index.Key][]uint64{}
+func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.DanglingEntry, table filteredTable) error {
+	isDangling := map[uint64]bool{}
+	recordsByKey := map[index.Key][]format.RecordEntry{}
 	var firstSequence uint64 = math.MaxUint64
 	for _, entry := range entries {
-		key := index.Key{BucketID: entry.BucketID, Name: entry.Key}
-		danglingExtentIDs[key] = append(danglingExtentIDs[key], entry.ExtentID)
+		isDangling[entry.ExtentID] = true
+		recordsByKey[index.Key{BucketID: entry.BucketID, Name: entry.Key}] = nil
 		firstSequence = min(firstSequence, cluster.GetExtentSequence(entry.ExtentID))
 	}
 	rows, err := c.listRecentExtents(ctx, time.Time{})
 	if err != nil {
 		return err
 	}
-	extentReader := c.newExtentReader()
-	defer extentReader.Close()
-	scans, ctx := errgroup.WithContext(ctx)
-	scans.SetLimit(maxConcurrentExtents)
-	for _, row := range rows {
-		if isDeleted[row.Id] || cluster.GetExtentSequence(row.Id) <= firstSequence { // An output is allocated after its inputs.
+	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { // An output is allocated after its inputs.
+		return table.isOmitted(row.Id) || isDangling[row.Id] || cluster.GetExtentSequence(row.Id) <= firstSequence
+	})
+	c.collectRecords(ctx, rows, recordsByKey)
+	var repairs errgroup.Group
+	repairs.SetLimit(concurrentRowReads)
+	for key, records := range recordsByKey {
+		if len(records) == 0 {
 			continue
 		}
-		scans.Go(func() error {
-			records, _ := scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
-			for _, record := range records {
-				key := index.Key{BucketID: record.BucketID, Name: record.Key}
-				if extentIDs := danglingExtentIDs[key]; len(extentIDs) > 0 && !slices.Contains(extentIDs, row.Id) {
-					if err := c.relocateToRecord(ctx, key, extentIDs, record); err != nil {
-						return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
-					}
-				}
+		repairs.Go(func() error {
+			if err := c.relocateKey(ctx, key, records, isDangling); err != nil {
+				return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
 			}
-			return ctx.Err()
+			return nil
 		})
 	}
-	return scans.Wait()
+	return cmp.Or(repairs.Wait(), ctx.Err())
 }
 
-// relocateToRecord replaces the locators of key in extentIDs of which record is a copy, if there are any.
-func (c *Client) relocateToRecord(ctx context.Context, key index.Key, extentIDs []uint64, record format.RecordEntry) error {
-	sources, err := c.findSources(ctx, key, extentIDs, record)
-	if len(sources) == 0 || err != nil {
+// collectRecords adds the records of rows to the keys that recordsByKey has.
+func (c *Client) collectRecords(ctx context.Context, rows []*clusterpb.Extent, recordsByKey map[index.Key][]format.RecordEntry) {
+	extentReader := c.newExtentReader()
+	defer extentReader.Close()
+	var mutex sync.Mutex
+	var scans errgroup.Group
+	scans.SetLimit(maxConcurrentExtents)
+	for _, row := range rows {
+		scans.Go(func() error {
+			records, _ := scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, record := range records {
+				key := index.Key{BucketID: record.BucketID, Name: record.Key}
+				if others, isSelected := recordsByKey[key]; isSelected {
+					recordsByKey[key] = append(others, record)
+				}
+			}
+			return nil
+		})
+	}
+	_ = scans.Wait() // No scan returns an error.
+}
+
+// relocateKey replaces the locators of key in the extents of isDangling by their copies among records.
+func (c *Client) relocateKey(ctx context.Context, key index.Key, records []format.RecordEntry, isDangling map[uint64]bool) error {
+	references, err := c.index.GetReferences(ctx, []index.Key{key})
+	if err != nil {
 		return err
 	}
-	err = c.index.Relocate(ctx, key, c.control.Map().Header.Epoch, &indexpb.Relocation{OldLocators: sources, NewLocator: record.Locator})
-	if errors.Is(err, index.ErrConditionFailed) { // A client, or another copy, has replaced them.
-		return nil
+	relocations := matchCopies(references[0].Locators, records)
+	row, err := c.index.Get(ctx, key)
+	if err != nil && !errors.Is(err, index.ErrNotFound) && !errors.Is(err, index.ErrBucketDeleted) {
+		return err
 	}
-	return err
-}
-
-// findSources returns the locators whose bytes record is proved to hold. A copy keeps the random checksum seed of its source.
-// A merged one has a new seed, and its offset in the object is unknown unless it is the whole object.
-func (c *Client) findSources(ctx context.Context, key index.Key, extentIDs []uint64, record format.RecordEntry) ([]*clusterpb.Locator, error) {
-	references, err := c.index.GetReferences(ctx, []index.Key{key}, slices.Compact(slices.Sorted(slices.Values(extentIDs)))...)
-	if err != nil {
-		return nil, err
-	}
-	dangling := references[0].Locators
-	for _, locator := range dangling {
-		if locator.ChecksumSeed == record.Locator.ChecksumSeed && locator.Length == record.Locator.Length {
-			return []*clusterpb.Locator{locator}, nil
+	for _, record := range records { // Release 0.3.0 gives a merged record a random seed, so only a whole object is recognized.
+		if err == nil && row.VersionId == record.VersionID && row.Size == uint64(record.Locator.Length) {
+			relocations = append(relocations, &indexpb.Relocation{OldLocators: row.Locators, NewLocator: record.Locator})
 		}
 	}
-	row, err := c.index.Get(ctx, key)
-	if errors.Is(err, index.ErrNotFound) || errors.Is(err, index.ErrBucketDeleted) {
-		return nil, nil
+	relocations = slices.DeleteFunc(relocations, func(relocation *indexpb.Relocation) bool {
+		return !slices.ContainsFunc(relocation.OldLocators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] })
+	})
+	for chunk := range slices.Chunk(relocations, relocationsPerMutation) {
+		// The condition fails if a client, or another copy, has replaced the locators.
+		if err := c.index.Relocate(ctx, key, c.control.Map().Header.Epoch, chunk...); err != nil && !errors.Is(err, index.ErrConditionFailed) {
+			return err
+		}
 	}
-	isDangling := func(locator *clusterpb.Locator) bool { return slices.ContainsFunc(dangling, locator.EqualVT) }
-	if err != nil || row.VersionId != record.VersionID || row.Size != uint64(record.Locator.Length) || !slices.ContainsFunc(row.Locators, isDangling) {
-		return nil, err
+	return nil
+}
+
+// recordSignature is the sum of the checksum seeds and of the lengths of consecutive records. Repacking preserves it.
+type recordSignature struct{ seed, length uint32 }
+
+// matchCopies returns a relocation, longest first, for each of records that is a copy of consecutive locators. Seeds have only
+// 32 bits, so it skips a signature that several runs of locators, or records of several versions, share.
+func matchCopies(locators []*clusterpb.Locator, records []format.RecordEntry) (relocations []*indexpb.Relocation) {
+	copies := map[recordSignature][]format.RecordEntry{}
+	for _, record := range records {
+		signature := recordSignature{record.Locator.ChecksumSeed, record.Locator.Length}
+		copies[signature] = append(copies[signature], record)
 	}
-	return row.Locators, nil
+	runs := map[recordSignature][][]*clusterpb.Locator{}
+	for start := range locators {
+		var signature recordSignature
+		for end := start; end < len(locators) && signature.length+locators[end].Length <= format.MaxRecordSize; end++ {
+			signature = recordSignature{signature.seed + locators[end].ChecksumSeed, signature.length + locators[end].Length}
+			if len(copies[signature]) > 0 {
+				runs[signature] = append(runs[signature], locators[start:end+1])
+			}
+		}
+	}
+	for signature, matches := range runs {
+		first := copies[signature][0]
+		if len(matches) == 1 && !slices.ContainsFunc(copies[signature], func(other format.RecordEntry) bool { return other.Owner != first.Owner }) {
+			relocations = append(relocations, &indexpb.Relocation{OldLocators: matches[0], NewLocator: first.Locator})
+		}
+	}
+	slices.SortFunc(relocations, func(a, b *indexpb.Relocation) int { return cmp.Compare(b.NewLocator.Length, a.NewLocator.Length) })
+	return relocations
 }

@@ -394,6 +394,15 @@ func TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies(t *testing.T) {
 		}})
 		kept := f.putObjects(0, "kept", 2)
 		deleted := f.putObjects(0, "deleted", 4)
+		var merged strings.Builder // Its records of 1 MiB are merged into two.
+		for number := 0; merged.Len() < 5<<20; number++ {
+			fmt.Fprintln(&merged, number)
+		}
+		f.requireSuccess(http.MethodPut, "merged", merged.String())
+		f.requireSuccess(http.MethodPut, "garbage", merged.String()) // It shares the extents of the large records.
+		deleted = append(deleted, "garbage")
+		garbageRow, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: "garbage"})
+		requireNoError(t, err)
 		extentID := f.getExtentID(kept[0])
 		time.Sleep(maxLostWrites)
 		copies := f.copyNodeDisks(f.ListNodes()...)
@@ -401,7 +410,11 @@ func TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies(t *testing.T) {
 			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
 		}
 		f.deleteKeys(deleted)
-		f.WaitUntil(func() error { return f.checkFilesDeleted(extentID) })
+		_, err = callAdmin(f, 0, adminapi.StartErasure, adminapi.Empty{})
+		requireNoError(t, err)
+		for _, locator := range append(garbageRow.Locators, &clusterpb.Locator{ExtentId: extentID}) {
+			f.WaitUntil(func() error { return f.checkFilesDeleted(locator.ExtentId) })
+		}
 		f.crashAndRestore(copies)
 		f.Start(f.ListNodes()...)
 		time.Sleep(maxLostWrites)
@@ -410,6 +423,9 @@ func TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies(t *testing.T) {
 			t.Errorf("the recovery reported the dangling keys %v, expected only deleted ones", report.DanglingKeys)
 		}
 		f.requireIntactObjects(0, kept)
+		if f.requireSuccess(http.MethodGet, "merged", "").body != merged.String() {
+			t.Error("the object with merged records has other bytes")
+		}
 	})
 }
 

@@ -43,8 +43,11 @@ type Record struct {
 }
 
 // ComputeChecksums returns the chunk checksums of data under a new random seed.
-func ComputeChecksums(data []byte) Checksums {
-	checksums := Checksums{Seed: rand.Uint32(), Chunks: make([]uint32, CountChunks(len(data)))}
+func ComputeChecksums(data []byte) Checksums { return ComputeChecksumsWithSeed(data, rand.Uint32()) }
+
+// ComputeChecksumsWithSeed returns the chunk checksums of data under seed, which must be as unique as a random one.
+func ComputeChecksumsWithSeed(data []byte, seed uint32) Checksums {
+	checksums := Checksums{Seed: seed, Chunks: make([]uint32, CountChunks(len(data)))}
 	for index := range checksums.Chunks {
 		checksums.Chunks[index] = computeChunkChecksum(checksums.Seed, index, getChunk(data, index))
 	}

@@ -177,16 +177,19 @@ func selectReadError(previous, next error) error {
 }
 
 // concatenateRecords returns a record with a reference of its own. A single source keeps its checksums.
+// A merged record has the sum of their seeds, by which a metadata recovery finds the locators that it replaces.
 func concatenateRecords(sources []format.Record, byteCount int) format.Record {
 	if len(sources) == 1 {
 		sources[0].Data.Retain()
 		return sources[0]
 	}
 	data, offset := buffer.Get(byteCount), 0
+	var seed uint32
 	for _, source := range sources {
 		offset += copy(data.Bytes[offset:], source.Data.Bytes)
+		seed += source.Checksums.Seed
 	}
-	return format.Record{Owner: sources[0].Owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
+	return format.Record{Owner: sources[0].Owner, Data: data, Checksums: format.ComputeChecksumsWithSeed(data.Bytes, seed)}
 }
 
 // verifyOutput compares what the drives hold with written, and takes each locator from the stored record table.
