@@ -23,6 +23,9 @@ If a drive is still offline then, the others are read, and the extent stays due 
 
 A rebuild during a site outage also cancels the running moves that only balance drives. Control starts no such move until the outage ends.
 
+A model that tested this fix found that a returned drive was not read while another one was offline. The scrubber now remembers which slots it has read
+(`TestReturnedSlotIsVerifiedWhileAnotherIsOffline`).
+
 ## Test
 
 `TestRebuildDuringOutageDelaysVerificationWithinThePeriod`, `TestOnlineSlotsAreVerifiedWithinThePeriodAndAnOfflineOneAtItsReturn`,

@@ -415,3 +415,17 @@ func TestOnlineSlotsAreVerifiedWithinThePeriodAndAnOfflineOneAtItsReturn(t *test
 		f.requireState(true, 3, 4, 7)
 	})
 }
+
+func TestReturnedSlotIsVerifiedWhileAnotherIsOffline(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.setNodeDown(7, true)
+		f.setNodeDown(8, true)
+		f.flipBit(7, 0)
+		f.startScrubber()
+		time.Sleep(scrubPeriod)
+		f.requireState(false)
+		f.setNodeDown(7, false)
+		time.Sleep(time.Minute)
+		f.requireState(false, 7)
+	})
+}

@@ -56,7 +56,7 @@ type Scrubber struct {
 	config  Config
 	metrics metrics
 	workers *worker.Group
-	// partialScrubs has, by extent ID, the start in milliseconds of a verification that lacked only offline drives.
+	// partialScrubs has a partialScrub by extent ID.
 	partialScrubs sync.Map
 }
 

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,6 +30,12 @@ type verification struct {
 	hasMismatch bool
 }
 
+// partialScrub is a verification that lacked only offline drives.
+type partialScrub struct {
+	startMs int64
+	slots   erasure.SlotSet // Those that were read.
+}
+
 // findCompleteSlots returns the slots that a sealed extent's row does not already leave to repair.
 func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
 	return erasure.Geometry(row.Geometry).Slots().Subtract(row.MissingSlots())
@@ -39,8 +46,8 @@ func (s *Scrubber) runVerifications(ctx context.Context) {
 	isRequested := func(clusterMap *cluster.Map) bool { return clusterMap.Header.ScrubRequestedMs != requestedMs }
 	for s.waitForRound(ctx, verificationRoundsPerPeriod, isRequested) {
 		requestedMs = s.config.Source.Map().Header.ScrubRequestedMs
-		s.partialScrubs.Range(func(extentID, startMs any) bool {
-			if startMs, _ := startMs.(int64); s.config.Now().UnixMilli()-startMs >= s.config.Source.Map().ComputeScrubDueAgeMs() {
+		s.partialScrubs.Range(func(extentID, value any) bool {
+			if previous, _ := value.(partialScrub); s.config.Now().UnixMilli()-previous.startMs >= s.config.Source.Map().ComputeScrubDueAgeMs() {
 				s.partialScrubs.Delete(extentID)
 			}
 			return true
@@ -89,7 +96,9 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	isOverdue := ageMs >= periodMs*3/2 || verifiedMs <= requestedMs || ageMs < 0
 	isPartial := !isOverdue && !complete.Subtract(online).IsEmpty()
 	canWait := !isOverdue && ageMs < (clusterMap.ComputeScrubDueAgeMs()+periodMs)/2
-	if _, hasPartialScrub := s.partialScrubs.Load(row.Id); isPartial && (canWait || hasPartialScrub) || canWait && clusterMap.HasUrgentRebuild() {
+	value, _ := s.partialScrubs.Load(row.Id)
+	previous, hasPartialScrub := value.(partialScrub)
+	if isPartial && (canWait || hasPartialScrub && online.Subtract(previous.slots).IsEmpty()) || canWait && clusterMap.HasUrgentRebuild() {
 		return nil
 	}
 	result := s.verifySlots(ctx, row, online)
@@ -105,7 +114,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		isFinished = false
 		defer func() {
 			if err == nil {
-				s.partialScrubs.Store(row.Id, startMs)
+				s.partialScrubs.Store(row.Id, partialScrub{startMs: cmp.Or(previous.startMs, startMs), slots: previous.slots.Union(online)})
 			}
 		}()
 	}
