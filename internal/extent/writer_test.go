@@ -525,6 +525,27 @@ func TestPrepareCommitEvaluatesDurabilityAgainstCurrentMap(t *testing.T) {
 	})
 }
 
+func TestPrepareCommitCountsDamageThatControlHasRecorded(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		f.updateHeader(func(header *clusterpb.Header) { header.Settings.ExtentMaxAgeMs = 2000 })
+		upload := f.startWriter(writerConfig{}).NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		extenttest.RequireNoError(t, err)
+		time.Sleep(5 * time.Second)
+		prepareWithout := func(slots ...int) error {
+			row := f.getRow(record.Locator.ExtentId)
+			row.SetMissingSlots(erasure.SlotSetOf(slots...))
+			_, err := f.table.UpdateExtent(t.Context(), row)
+			extenttest.RequireNoError(t, err)
+			_, err = upload.PrepareCommit(t.Context())
+			return err
+		}
+		extenttest.RequireNoError(t, prepareWithout(0))
+		extenttest.RequireError(t, prepareWithout(0, 1), extent.ErrUnavailable)
+		extenttest.RequireNoError(t, prepareWithout())
+	})
+}
+
 func TestCloseFailsUnacknowledgedRecords(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(writerConfig{})

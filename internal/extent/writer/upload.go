@@ -185,12 +185,19 @@ func (u *Upload) Release() {
 	}
 }
 
+const (
+	// minRecheckAge spares prompt uploads a call to control, which cannot know of damage yet.
+	minRecheckAge  = 2 * time.Second
+	recheckTimeout = time.Second
+)
+
 // PrepareCommit evaluates the durability rule against the current map for every acknowledged record,
 // and returns the minimum epoch of their extents, or the current epoch if there is no record. It calls
-// control only if drives that held a record have failed or were replaced.
+// control only if drives that held a record have failed or were replaced, or if a record has waited in a sealed extent.
 func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
 	clusterMap := u.writer.config.Source.Map()
-	var weakened map[*openExtent]erasure.SlotSet // The slots that still hold all the weakened stripes.
+	var weakened map[*openExtent]erasure.SlotSet      // The slots that still hold all the weakened stripes.
+	var agedStripes map[*openExtent][]erasure.SlotSet // The slots that hold each stripe.
 
 	u.writer.mutex.Lock()
 	u.isCommitting = true
@@ -208,6 +215,11 @@ func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
 				intact = intact.Intersect(previous)
 			}
 			weakened[extent] = intact
+		} else if extent.isRetired && time.Since(stripe.acknowledgmentTime) >= minRecheckAge {
+			if agedStripes == nil {
+				agedStripes = map[*openExtent][]erasure.SlotSet{}
+			}
+			agedStripes[extent] = append(agedStripes[extent], intact)
 		}
 	}
 	u.writer.mutex.Unlock()
@@ -217,7 +229,32 @@ func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
 			return 0, err
 		}
 	}
-	return epoch, nil
+	return epoch, u.checkReportedDamage(ctx, agedStripes)
+}
+
+// checkReportedDamage fails if the slots that control has marked as missing since the seal leave a stripe below the
+// durability rule. Without an answer of control, the acknowledgments of the drives stand.
+func (u *Upload) checkReportedDamage(ctx context.Context, stripes map[*openExtent][]erasure.SlotSet) error {
+	if len(stripes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	for target, slotSets := range stripes {
+		row, err := u.writer.config.Table.GetExtent(ctx, target.row.Id)
+		if err != nil {
+			continue
+		}
+		u.writer.mutex.Lock()
+		damaged := row.MissingSlots().Subtract(target.missing)
+		u.writer.mutex.Unlock()
+		for _, slots := range slotSets {
+			if intact := slots.Subtract(damaged); !target.geometry.IsDurable(intact) {
+				return fmt.Errorf("%w: after damage, extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, row.Id, target.geometry, intact)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRepaired succeeds if repair has restored the durability rule, as it may during a long upload.

@@ -1,0 +1,26 @@
+# A slow PUT was acknowledged despite recorded damage
+
+## Found
+
+By a model that tested the storage tier.
+
+## Symptom
+
+Two shard files of a slow upload's sealed extent were lost, and a scrub recorded that. The PUT still got 200, and a site plus a drive then made it unreadable.
+
+## Cause
+
+The commit read the extent's row only if the map showed a failed or replaced drive.
+
+## Fix
+
+It also reads the row if a stripe has waited 2 s in an extent that is no longer written. Slots that the writer itself skipped do not count again.
+If control does not answer, the commit proceeds, because uploads must continue without control, and the drives have acknowledged the stripe.
+
+## Test
+
+`TestPrepareCommitCountsDamageThatControlHasRecorded`
+
+## Cost
+
+One call to control for each such extent, and up to 1 s without control.
