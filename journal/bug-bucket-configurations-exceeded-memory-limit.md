@@ -22,7 +22,7 @@ The first attempt allowed 1/16 of the whole limit. With those 8 MiB, the nodes s
 
 With 2 MiB, eight nodes peak at 82 to 91 MiB. The gateway that parses all 500 documents still peaked at 130 and 131 MiB
 in two runs, about as with 8 MiB. The runtime's soft limit of 85% left only 19 MiB for the pages of the executable.
-It now leaves at least 40 MiB, and that gateway peaked at 111 MiB.
+With 40 MiB for them, that gateway peaked at 111 MiB. A [soak](soak.md) then showed the same excess at 256 MiB, with 28 MiB of such pages, so the 85% now apply to the remainder.
 
 ## Test
 
@@ -30,5 +30,5 @@ It now leaves at least 40 MiB, and that gateway peaked at 111 MiB.
 
 ## Cost
 
-A node with less than 267 MiB collects garbage more often. Gateways with less than 608 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
+Small nodes collect garbage more often. Gateways with less than 608 MiB accept less than 32 MiB. Nodes do not report their limits, so a gateway with much memory
 can still accept too much for a node with little.

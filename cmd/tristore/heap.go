@@ -40,8 +40,8 @@ func configureHeap(memoryLimit config.Size) {
 
 // computeHeapLimit leaves room for the executable's pages, which do not shrink with memoryLimit, and for the runtime's overshoot.
 func computeHeapLimit(memoryLimit config.Size) int64 {
-	const heapPercent, minReservedBytes = 85, 40 << 20
-	return min(int64(memoryLimit)/100*heapPercent, int64(memoryLimit)-minReservedBytes)
+	const heapPercent, executableBytes = 85, 28 << 20
+	return (int64(memoryLimit) - executableBytes) / 100 * heapPercent
 }
 
 // adviseHugePages makes the next byteCount bytes of the heap eligible for transparent huge pages on a

@@ -7,7 +7,7 @@ import (
 )
 
 func TestHeapLimitLeavesRoomForTheExecutable(t *testing.T) {
-	for memoryLimit, expected := range map[config.Size]int64{config.MinMemoryLimit: 88 << 20, 1000 << 20: 850 << 20} {
+	for memoryLimit, expected := range map[config.Size]int64{config.MinMemoryLimit: 85 << 20, 1028 << 20: 850 << 20} {
 		if actual := computeHeapLimit(memoryLimit); actual != expected {
 			t.Errorf("the heap limit for %d bytes is %d, expected %d", memoryLimit, actual, expected)
 		}
