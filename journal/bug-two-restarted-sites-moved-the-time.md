@@ -15,6 +15,7 @@ If the new control leader had restarted too, neither it nor the restarted nodes 
 ## Fix
 
 The offsets then refer to the cluster time of a site that kept running. Two sites without a time wait 4 s for the third.
+A first attempt stopped waiting once the third had a vote, which its restarted nodes could supply before the running ones reported.
 
 Taking that time unchecked would let a site that was paused or cut off capture the cluster. It counts only if the site's wall clocks confirm it,
 it is not before the last update of the clock history, and it is too early for a site that missed a step back.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -159,15 +160,28 @@ func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
 
 func TestSimultaneousRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var siteOffsets [cluster.SiteCount]atomic.Int64
-		f := newFixtureWithSiteClocks(t, &siteOffsets)
-		restarted := slices.Concat(f.ListSite(0), f.ListSite(1))
-		for _, offset := range []time.Duration{-10 * time.Minute, largeClockOffset, -largeClockOffset, 10 * time.Minute} {
+		const voterCount = 9
+		var clockOffset atomic.Int64
+		f := newFixture(t, testcluster.Options{
+			Seed: 1, NodesPerSite: 7, DrivesPerNode: 1,
+			ModifyConfig: func(file *config.Cluster) {
+				for nodeIndex := voterCount; nodeIndex < len(file.Nodes); nodeIndex++ {
+					file.Nodes[nodeIndex].Roles = rolesWithoutControl
+				}
+			},
+			ModifyEnvironment: func(nodeIndex int, environment *node.Environment) {
+				if nodeIndex%cluster.SiteCount != 2 {
+					environment.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+				}
+			},
+		})
+		// The voters of the third site restart too, so that the new leader has no time whichever it is.
+		restarted := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return nodeIndex >= voterCount && nodeIndex%cluster.SiteCount == 2 })
+		for _, offset := range []time.Duration{-10 * time.Minute, largeClockOffset} {
 			f.requireClusterTime(0, 2*time.Second)
 			f.Crash(restarted...)
 			time.Sleep(15 * time.Second)
-			siteOffsets[0].Store(int64(offset))
-			siteOffsets[1].Store(int64(offset))
+			clockOffset.Store(int64(offset))
 			f.Start(restarted...)
 			f.WaitUntilReady()
 			time.Sleep(5 * time.Second)

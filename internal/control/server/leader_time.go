@@ -206,7 +206,29 @@ func (s *timeSource) prepareFirstVote(m *cluster.Map, siteCount int) bool {
 			s.samples[nodeID] = sample
 		}
 	}
-	return runningNs != 0 || siteCount == cluster.SiteCount || time.Since(s.firstVoteAt) >= thirdSiteTimeout
+	return runningNs != 0 || siteCount == cluster.SiteCount && !s.mayReportRunningTime(m) || time.Since(s.firstVoteAt) >= thirdSiteTimeout
+}
+
+// mayReportRunningTime reports whether the live nodes without a sample could give a site a majority with a cluster time.
+func (s *timeSource) mayReportRunningTime(m *cluster.Map) bool {
+	var margins [cluster.SiteCount]int
+	var isIncomplete [cluster.SiteCount]bool
+	for nodeID, node := range m.Nodes {
+		switch sample, found := s.samples[nodeID]; {
+		case node.State == clusterpb.Node_REMOVED || !found && node.Down:
+		case found && sample.clusterTimeNs == 0:
+			margins[node.Site]--
+		default:
+			margins[node.Site]++
+			isIncomplete[node.Site] = isIncomplete[node.Site] || !found
+		}
+	}
+	for site, margin := range margins {
+		if margin > 0 && isIncomplete[site] {
+			return true
+		}
+	}
+	return false
 }
 
 // findRunningTime returns the cluster time that most nodes of a site have kept. It returns zero if there is none, or
