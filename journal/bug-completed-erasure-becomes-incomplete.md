@@ -16,7 +16,8 @@ The status derives from what the running nodes have examined. The completion is 
 
 `erase status` stores the completion in the header before it reports it. A new request or a metadata recovery clears it.
 
-A model that tested this fix found that the stored result also hid a removed node that was activated again. An activation now clears it.
+A model that tested this fix found that the stored result also hid a removed node that was activated again. An activation now clears it,
+and a node's sweep counts only if it followed the last change of its drives (`TestSweepFromBeforeTheChangeOfADriveProvesNoErasure`).
 
 ## Test
 

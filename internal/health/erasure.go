@@ -19,7 +19,7 @@ type erasureLocation struct {
 	name   string
 	node   *clusterpb.Node
 	report *clusterpb.ErasureReport
-	// groupVersion is the map version of the last change of a group that can have files in the location.
+	// groupVersion is the map version of the last change of a group that can have files in the location, or of its drives.
 	groupVersion uint64
 }
 
@@ -45,9 +45,16 @@ func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
 	for groupID, group := range s.Groups {
 		groupVersions[groupID], groupVersions[0] = group.ModifiedVersion, max(groupVersions[0], group.ModifiedVersion)
 	}
+	driveVersions := map[uint32]uint64{} // By node.
+	for _, drive := range s.Drives {
+		driveVersions[drive.NodeId] = max(driveVersions[drive.NodeId], drive.ModifiedVersion)
+	}
 	addLocations := func(node *clusterpb.Node, groupID uint32, name string, kinds ...clusterpb.ErasureReport_Kind) {
 		for _, kind := range kinds {
 			location := erasureLocation{kind: kind, name: name, node: node, groupVersion: groupVersions[groupID]}
+			if kind == clusterpb.ErasureReport_MOVED_FILES { // An earlier sweep has skipped a drive that was removed or failed.
+				location.groupVersion = max(location.groupVersion, driveVersions[node.Id])
+			}
 			for _, report := range s.heartbeats[node.GetId()].GetErasureReports() {
 				if report.Kind == kind && report.GroupId == groupID && !node.Down {
 					location.report = report

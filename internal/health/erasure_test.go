@@ -1,8 +1,11 @@
 package health
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -28,6 +31,23 @@ func TestVerifiedQuorumsExcludeUnverifiedAndContradictedReplicas(t *testing.T) {
 		addRound(&survey, stores, newMembers(), []*Span{{GroupId: 1}})
 		if err := survey.CheckVerifiedQuorums(); (err == nil) != test.expectedProof {
 			t.Errorf("%d %s replicas give the error %v", len(test.nodeIDs), test.reason, err)
+		}
+	}
+}
+
+func TestSweepFromBeforeTheChangeOfADriveProvesNoErasure(t *testing.T) {
+	m := newModel()
+	m.Header.ErasureRequestedMs = m.Now.UnixMilli() - 1
+	m.Status.Nodes[14].LastHeartbeat.ErasureReports = []*clusterpb.ErasureReport{
+		{Kind: clusterpb.ErasureReport_MOVED_FILES, MapVersion: 5, ErasedBeforeMs: m.Now.UnixMilli()},
+	}
+	for driveVersion, expected := range map[uint64]bool{5: false, 6: true} {
+		m.Drives[15].ModifiedVersion = driveVersion
+		remains := slices.ContainsFunc(m.takeSnapshot().DescribeErasure().Remaining, func(location adminapi.ErasureLocation) bool {
+			return location.Kind == "moved_files" && location.Name == "node15"
+		})
+		if remains != expected {
+			t.Errorf("with a drive of map version %d, the node's files remain: %t, expected %t", driveVersion, remains, expected)
 		}
 	}
 }
