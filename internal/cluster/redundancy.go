@@ -22,7 +22,7 @@ func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
 }
 
-// FindRemovedSlots returns the slots of group whose drives were removed, and can never return.
+// FindRemovedSlots returns the slots of group whose drives were removed.
 func (m *Map) FindRemovedSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].GetState() == clusterpb.Drive_REMOVED })
 }

@@ -113,17 +113,21 @@ func (s *schedule) chooseDrive(members []*member) dataDrive {
 // runEpisode injects overlapping faults, ends them, and waits until every node is ready.
 // A single fault that the cluster must mask is checked against P4.
 func (s *schedule) runEpisode(faults []fault) {
-	endOutage := func() {}
+	endOutage, endInjectedOutage := func() {}, func() {}
 	for _, injected := range faults {
 		s.logEvent("inject: %s", injected.description)
 		if len(faults) == 1 && injected.isMasked {
 			endOutage = s.beginOutage(injected.failedGateways, injected.mayRefuseWrites)
 		}
 		injected.inject()
+		if len(faults) == 1 && injected.isMasked { // A PUT from before the end of the injection does not show that writes resume.
+			endInjectedOutage = s.beginOutage(injected.failedGateways, injected.mayRefuseWrites)
+		}
 		time.Sleep(s.chooseDuration(0, 2*time.Second))
 	}
 	time.Sleep(s.chooseDuration(time.Second, 12*time.Second))
 	endOutage()
+	endInjectedOutage()
 	for _, injected := range slices.Backward(faults) {
 		if injected.end != nil {
 			s.logEvent("end: %s", injected.description)

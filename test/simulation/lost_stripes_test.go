@@ -82,8 +82,8 @@ func (s *simulation) checkStripeUnreferenced(extentID uint64, block uint32) erro
 	}
 }
 
-// checkRecoveryStripe allows one durable stripe to be missing: a recovery restores the row of a quarantined extent
-// whose deletion it has lost, and that extent has no files.
+// checkRecoveryStripe allows a durable stripe to be missing only after a loss of metadata, in an extent that is quarantined or deleted:
+// a recovery restores the row of a quarantined extent whose deletion it has lost, and that extent has no files.
 func (s *simulation) checkRecoveryStripe(observer *node.Node, extentID uint64, block uint32) error {
 	lossErr := s.recoveryExtents.checkStripeNeverDurable(extentID, block)
 	if lossErr == nil || !s.hasLostMetadata.Load() {
