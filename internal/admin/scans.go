@@ -144,7 +144,8 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	for group, class := range current.IterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
 		hasData := cluster.IsSealedData(class) || class.State == clusterpb.Extent_OPEN
-		if hasData && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
+		isLost := class.State == clusterpb.Extent_SEALED && class.Unrecoverable
+		if isLost || hasData && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)
 		}
 	}
@@ -155,7 +156,7 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 		switch geometry := erasure.Geometry(row.Geometry); {
 		case row.State == clusterpb.Extent_OPEN:
 			damaged[row.Id] = true
-		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0:
+		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0 && !row.Unrecoverable:
 		case row.Unrecoverable || geometry.Margin(online.Subtract(row.MissingSlots())) < 0:
 			damaged[row.Id] = true
 		}

@@ -16,6 +16,9 @@ type Seal struct {
 	// IsProvisional leaves the extent open, because absent drives may hold further stripes. Repair and moves
 	// maintain the first BlockCount blocks meanwhile. Nothing is trimmed or collected.
 	IsProvisional bool
+	// MayBeLost marks a final seal of zero blocks whose extent may have had acknowledged stripes on lost drives. The row
+	// becomes unrecoverable, so that the index is searched or checkpoints replace it. It needs release.Release040.
+	MayBeLost bool
 }
 
 // ApplyTo records the seal in row at the cluster time nowMs, and reports whether row has changed. The first final
@@ -38,6 +41,7 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	if !s.IsProvisional {
 		row.State = clusterpb.Extent_SEALED
 		row.SealedMs = nowMs
+		row.Unrecoverable = row.Unrecoverable || s.MayBeLost
 		untrusted = erasure.SlotSet{}
 	}
 	row.UntrustedSlotsLow, row.UntrustedSlotsHigh = untrusted.Encode()

@@ -189,6 +189,8 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		for _, class := range s.summaries[groupID].GetClasses() {
 			if cluster.IsCopiedByMoves(class) {
 				missing = missing.Union(s.selectReportedSlots(group, class))
+			}
+			if cluster.IsCopiedByMoves(class) || class.State == clusterpb.Extent_SEALED {
 				// The collector assesses an undecodable extent if the index refers to a record that it cannot move out.
 				awaitsSearch := class.RepackReason == clusterpb.RepackReason_UNASSESSED && s.Supports(release.Release040)
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable && !awaitsSearch

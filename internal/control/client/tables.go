@@ -49,7 +49,7 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 
 // SealExtent implements cluster.ExtentTable.
 func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
-	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount, HasProvisionalSeal: seal.IsProvisional}
+	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount, HasProvisionalSeal: seal.IsProvisional, Unrecoverable: seal.MayBeLost}
 	row.SetMissingSlots(seal.MissingSlots)
 	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: row}})
 }

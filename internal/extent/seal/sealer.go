@@ -82,6 +82,7 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	if waitErr != nil && (!seal.IsProvisional || !clusterMap.Supports(release.ProvisionalSeals)) {
 		return nil, waitErr
 	}
+	seal.MayBeLost = seal.MayBeLost && clusterMap.Supports(release.Release040)
 	a.completeStripes(ctx, seal, partial)
 	if row, err = a.recordSeal(ctx, seal); err == nil && row.State == clusterpb.Extent_OPEN {
 		return nil, waitErr

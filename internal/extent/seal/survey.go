@@ -134,6 +134,8 @@ type stripeEvidence struct {
 	// isPartial is set if the stripe was not acknowledged, even if one drive was rolled back.
 	isPartial    bool
 	mayBeDurable bool
+	// mayBeLost is set if no header is left, but lost slots may have held an acknowledged stripe.
+	mayBeLost bool
 }
 
 // findSeal walks the stripes after s.prefix and returns the seal that ends before the first one that
@@ -162,6 +164,7 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		switch {
 		case stripe.verdict == verdictDrop, stripe.verdict == verdictWait && !stripe.mayBeDurable:
 			seal.IsProvisional = waitErr != nil
+			seal.MayBeLost = stripe.mayBeLost && seal.BlockCount == 0
 			return seal, partial, waitErr
 		case header.BlockCount == 0:
 			return cluster.Seal{}, nil, waitErr
@@ -206,7 +209,7 @@ func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry
 			return stripeEvidence{}, err
 		}
 	}
-	return stripeEvidence{verdict: verdictDrop}, nil
+	return stripeEvidence{verdict: verdictDrop, mayBeLost: first.mayBeDurable(geometries) && !s.lost.IsEmpty()}, nil
 }
 
 // assessStripe returns the evidence of the stripe of header. A single element of geometries is that of the earlier stripes.

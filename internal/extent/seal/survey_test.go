@@ -89,3 +89,16 @@ func TestSealWaitsForFormerDrivesThatHoldTheOnlyHeadersAfterSiteRollback(t *test
 		t.Errorf("findSeal returned %d blocks and error %v, expected error %v", seal.BlockCount, err, extent.ErrSealUndecided)
 	}
 }
+
+func TestEmptySealMayBeLostOnlyBeyondASiteAndOneDrive(t *testing.T) {
+	reader := sealReader{findFormerHolders: func(uint32) erasure.SlotSet { return erasure.SlotSet{} }}
+	for _, width := range []int{9, 12, 36} {
+		all := erasure.AllSlots(width)
+		for lost, expected := range map[erasure.SlotSet]bool{all: true, all.OutsideSite(2): true, all.InSite(0).With(1): false} {
+			survey := blockSurvey{states: make([]drive.BlockStates, width), lost: lost}
+			if seal, _, err := survey.findSeal(1, reader); err != nil || seal.MayBeLost != expected {
+				t.Errorf("width %d, lost slots %v: findSeal returned %+v and error %v, expected MayBeLost %t", width, lost, seal, err, expected)
+			}
+		}
+	}
+}

@@ -156,7 +156,7 @@ func (r *retention) retireExtents(ctx context.Context, rows map[uint64]*clusterp
 		clusterMap := r.config.Source.Map()
 		switch {
 		case row.State != clusterpb.Extent_SEALED:
-		case row.SealedMs >= horizonMs && row.BlockCount > 0:
+		case row.SealedMs >= horizonMs && (row.BlockCount > 0 || row.Unrecoverable):
 			needsReplacement := row.Unrecoverable || row.HasWrongParity || clusterMap.IsErasureDue(row, r.config.Clock.Now().UnixMilli())
 			requestedMs := cluster.DiscardFutureTime(clusterMap.Header.CheckpointRequestedMs, r.config.Clock.Now().UnixMilli())
 			if needsReplacement && requestErr == nil && requestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
