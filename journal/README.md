@@ -5,18 +5,21 @@
 Each entry says who found the bug, how it showed, its cause, the fix with any failed attempts, its test and its cost.
 The README lists those that are still [open](../README.md#known-issues).
 
+- [A restored copy of an abandoned store forgot its rollback](bug-abandoned-copy-forgot-its-rollback.md)
 - [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
 - [`attest --accept-data-loss` made the last nodes discard their stores](bug-accepted-loss-discarded-last-stores.md)
 - [An accepted loss stopped the cluster, and found no store to restore on](bug-accepted-loss-finds-no-store.md)
+- [An accepted loss also lost the objects that were repacked since the copies](bug-accepted-loss-loses-repacked-objects.md)
 - [An accepted loss of data reissued IDs](bug-accepted-loss-starts-no-incarnation.md)
 - [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
 - [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
-- [`tristore admin` sends its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
+- [`tristore admin` sent its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
 - [The periodic audit skipped the ranges of an unreachable cell](bug-audit-skipped-an-unreachable-cell.md)
 - [`tristore bench` ignored the wrong answers of its preload](bug-bench-ignored-wrong-answers-in-its-preload.md)
 - [A blocked log kept nodes on a deposed control leader](bug-blocked-log-keeps-deposed-leader.md)
 - [Bucket configurations exceeded a small `memory_limit`](bug-bucket-configurations-exceeded-memory-limit.md)
-- [`admin buckets` omits delete markers](bug-bucket-usage-omits-delete-markers.md)
+- [DeleteBucket dropped all uploads of a range in one command](bug-bucket-deletion-drops-uploads-at-once.md)
+- [`admin buckets` omitted delete markers](bug-bucket-usage-omits-delete-markers.md)
 - [A bulk deletion overflowed the buffer of the change log](bug-bulk-deletion-overflowed-change-buffer.md)
 - [Concurrent DeleteObjects requests exceeded memory_limit](bug-bulk-deletions-exceed-memory.md)
 - [A range move dropped changes from the log](bug-change-log-gap-after-move.md)
@@ -25,12 +28,15 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`check --outage` reported the deliberate disconnections of `bench --phones`](bug-checker-counted-deliberate-disconnections.md)
 - [A read-back from another host hid stale reads](bug-checker-used-the-read-back-clock.md)
 - [The checkpoint of a diverged leader outlived its repair](bug-checkpoint-of-diverged-leader.md)
+- [Checkpoints of hundreds of ranges make a very short erasure period overdue](bug-checkpoints-of-many-ranges-delay-erasure.md)
 - [Five voters that never restarted could not serve a child range](bug-child-of-skipped-split-is-unconfirmed.md)
 - [A brief step of the clocks expired objects and ended quarantines](bug-clock-steps-expired-objects.md)
 - [A node died when the reader of its log exited](bug-closed-log-ends-node.md)
+- [Collection was quadratic in one key's versions](bug-collection-is-quadratic-in-versions.md)
 - [A completed erasure becomes incomplete again](bug-completed-erasure-becomes-incomplete.md)
 - [A correct completion got InvalidPart](bug-completion-refuses-resent-part.md)
 - [A container formatted the mount point of an unmounted drive](bug-container-formatted-unmounted-drive.md)
+- [A copy named a source version that it had not copied](bug-copy-named-wrong-source-version.md)
 - [After a change of leader, a copy reported a time that its object did not have](bug-copy-reports-wrong-last-modified.md)
 - [A drive that corrupted every block kept its slots](bug-corrupting-drive-is-never-failed.md)
 - [A gateway that was cut off from control accepted revoked keys](bug-cut-off-gateway-kept-revoked-keys.md)
@@ -41,47 +47,62 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The dashboard showed misleading values](bug-dashboard-showed-misleading-values.md)
 - [A data drive that was mounted as the index directory received both stores](bug-data-drive-used-as-index-directory.md)
 - [Health reported `DATA_UNRECOVERABLE` although no object was lost](bug-data-unrecoverable-without-a-loss.md)
+- [A lifecycle rule with a date followed clocks that stayed wrong](bug-date-rule-followed-wrong-clocks.md)
 - [A delayed PUT kept the Last-Modified of the object that it replaced](bug-delayed-put-keeps-last-modified.md)
 - [One key with a control character fails a whole DeleteObjects](bug-delete-objects-control-characters.md)
+- [A leader without the cluster time dated deletions by its own clock](bug-deletion-dated-by-local-clock.md)
 - [`dev --set` failed if the first node lacked the control role](bug-dev-settings-sent-to-any-node.md)
+- [`tristore dev` formed no cluster beside an existing root key](bug-dev-waited-for-a-creation-permit.md)
 - [A running node kept a drained drive from being unmounted](bug-drained-drive-cannot-be-unmounted.md)
 - [A transient failure cancelled a drive's drain](bug-drive-failure-cancelled-drain.md)
 - [An early release made a recovery deny its loss](bug-early-release-hides-loss.md)
+- [An empty cluster formed on the bare mount points of all drives](bug-empty-cluster-formed-on-bare-mount-points.md)
 - [An empty or malformed value was taken for an absent one](bug-empty-value-taken-for-absent.md)
 - [An erasure was complete while deleted keys remained in the change log](bug-erasure-misses-late-change-log.md)
 - [An erasure misses the rows of a bucket that control has lost](bug-erasure-misses-lost-bucket.md)
 - [An erasure was reported complete while a drive held the object](bug-erasure-misses-moved-file.md)
 - [An erasure missed the scratch database of an interrupted recovery](bug-erasure-misses-recovery-scratch.md)
+- [A replica served the rows of an exchanged table](bug-exchanged-table-was-served.md)
 - [A gateway without cluster time served an expired presigned URL](bug-expired-url-was-served-without-cluster-time.md)
 - [Expiry continued while deletions were suspended](bug-expiry-ignores-suspension.md)
+- [Repair listed all its extents under one timeout](bug-extent-listing-under-one-timeout.md)
+- [An I/O error during the first start after 0.1.0 occupied a core](bug-first-start-repeats-a-flush.md)
 - [A form's second file and three digests were ignored](bug-form-values-ignored.md)
 - [After a short overload, a gateway kept refusing forms](bug-forms-stay-refused.md)
 - [A follower with a full index drive exhausted its reserve beside an idle spare](bug-full-index-follower-exhausts-reserve.md)
 - [One full spare blocked the replacement of voters in every site](bug-full-spare-blocks-replacements.md)
+- [A group that had lost seven drives was never reassigned](bug-group-with-removed-drives-is-never-reassigned.md)
 - [The guards ignored an extent with many damaged slots](bug-guards-ignored-damaged-extent.md)
 - [Health and `safe-to-stop` ignored a failed link](bug-guards-ignored-failed-link.md)
 - [`safe-to-stop` ignored full index drives](bug-guards-ignored-full-index.md)
+- [The guards counted slow drives as writable](bug-guards-ignored-slow-drives.md)
 - [HAProxy answered requests for the key _ready](bug-haproxy-answers-key-ready.md)
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
 - [One hung drive blocked the rollback check, and every PUT](bug-hung-drive-blocks-rollback-check.md)
+- [A hung drive hid all drives of its node from a recovery](bug-hung-drive-hid-its-node-from-recovery.md)
 - [A hung index drive blocked the start of its node](bug-hung-index-drive-blocks-start.md)
 - [A hung index drive was never replaced](bug-hung-index-drive-keeps-its-votes.md)
 - [A drive whose reads hung kept its slots while PUTs continued](bug-hung-reads-never-failed-drive.md)
 - [A drive with hung writes blocked the rebuild of other drives](bug-hung-writes-block-repair.md)
 - [One partly partitioned gateway stopped collection in the whole cluster](bug-idle-gateway-stops-collection.md)
 - [`init` overwrote the only `ca.key`](bug-init-replaced-authority-key.md)
+- [Health did not show the fence of an interrupted recovery](bug-interrupted-recovery-had-no-finding.md)
 - [A killed node lost its last log lines](bug-killed-node-lost-log-lines.md)
 - [A large map never reaches a node on a slow link](bug-large-map-never-arrives-on-a-slow-link.md)
+- [Changes of large rows overflowed the buffer of the change log](bug-large-rows-overflowed-change-buffer.md)
 - [Large uploads on a narrow link fail a gateway's small requests](bug-large-uploads-fail-small-requests.md)
 - [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
 - [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
 - [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
+- [The log reported unrecoverable records although no object was lost](bug-log-reported-unreferenced-stripes-as-unrecoverable.md)
 - [A long copy was stored, but reported InternalError](bug-long-copy-stored-with-error.md)
 - [A diverged replica served for another period if its verdict was lost](bug-lost-consistency-verdict.md)
+- [An open extent that had lost all its drives was sealed as empty](bug-lost-open-extent-is-sealed-as-empty.md)
 - [A gateway whose registration was lost accepted a revoked key](bug-lost-registration-keeps-revoked-key.md)
+- [One undecodable stripe delayed the repair of its extent's other stripes](bug-lost-stripe-delayed-repair.md)
 - [Maintenance deferred the rebuild of a replaced drive](bug-maintenance-deferred-replaced-drive.md)
 - [A secret in the position of an access key ID reached the trace and the logs](bug-misplaced-secret-logged.md)
 - [A missing node name was reported as an error of `rack`](bug-missing-node-name-was-blamed-on-rack.md)
@@ -89,18 +110,23 @@ The README lists those that are still [open](../README.md#known-issues).
 - [With the documented settings, nginx cut large downloads and delayed uploads](bug-nginx-buffering-breaks-transfers.md)
 - [With the documented settings, nginx could not return a stored object](bug-nginx-cannot-return-object.md)
 - [With the documented settings, nginx repeated writes](bug-nginx-repeats-writes.md)
+- [nginx withheld the early response of a long copy](bug-nginx-withheld-copy-keepalive.md)
 - [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
 - [During an upgrade, a self-copy of the null version undid a deletion](bug-null-self-copy-undoes-deletion.md)
 - [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
 - [A recovery point older than the quarantine refers to deleted extents](bug-old-recovery-point-refers-to-deleted-extents.md)
 - [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
 - [One DeleteObjects overflowed a small buffer of the change log](bug-one-deletion-request-overflowed-change-buffer.md)
+- [Only one gateway retried an incomplete bucket configuration](bug-one-gateway-retried-configuration.md)
 - [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
+- [An overload did not end for a client with bursts](bug-overload-never-ended-for-bursts.md)
 - [Reads that overload the drives time out instead of getting `SlowDown`](bug-overloaded-reads-time-out.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
 - [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)
 - [One paused node blocked the changes of `tristore admin`](bug-paused-node-blocks-admin-changes.md)
 - [Paused packing stopped compaction on nearly full drives](bug-paused-packing-stops-compaction.md)
+- [A pre-split moved a range to a cell that balancing would refuse](bug-presplit-moved-range-to-unfit-cell.md)
+- [Both proxies cut downloads near the documented minimum rate](bug-proxies-cut-slowest-downloads.md)
 - [A PUT during a recovery of control was lost](bug-put-during-control-recovery.md)
 - [Quarantined extents were not rebuilt](bug-quarantined-extent-is-not-rebuilt.md)
 - [Groups kept two slots in one rack after a rack had returned](bug-rack-spread-was-not-restored.md)
@@ -108,11 +134,13 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
 - [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)
 - [Rebalancing filled a site that was 60% full](bug-rebalancing-filled-a-site.md)
-- [Rebalancing oscillates on drives with few extents](bug-rebalancing-oscillates.md)
-- [A slot whose drive fills during its rebuild is not reassigned](bug-rebuild-stays-on-full-drive.md)
+- [Rebalancing oscillated on drives with few extents](bug-rebalancing-oscillates.md)
+- [A slot whose drive filled during its rebuild was not reassigned](bug-rebuild-stays-on-full-drive.md)
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
+- [A recovery of control hid that a bucket is versioned](bug-recovery-hides-versioning.md)
 - [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
 - [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
+- [A recovery preferred the log of a discarded history](bug-recovery-prefers-discarded-history.md)
 - [A recovery was refused without the largest site](bug-recovery-refused-without-largest-site.md)
 - [A recovery replaced voters that were only stopped](bug-recovery-replaces-stopped-voters.md)
 - [A recovery restored a deleted recovery extent as sealed](bug-recovery-restores-deleted-recovery-extent.md)
@@ -121,12 +149,13 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Refused change requests were not logged](bug-refused-change-not-logged.md)
 - [A refused recovery left the data drives fenced](bug-refused-recovery-leaves-drives-fenced.md)
 - [A refused upload from a slow client is reset](bug-refused-slow-upload-reset.md)
+- [A release or DeleteBucket could overtake the reconciliation of buckets](bug-release-preceded-bucket-reconciliation.md)
 - [The release of a recovery dropped the fence of old stores](bug-release-truncates-recovered-spans.md)
 - [The removal of the serving node succeeded, and reported a failure](bug-removal-of-the-serving-node-reported-failure.md)
 - [`remove` approved a node whose slot had one damaged block](bug-remove-ignored-marked-slot.md)
 - [A removed replica never retired if its peers had new stores](bug-removed-replica-never-retires.md)
 - [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
-- [The progress of a repair moves only when an extent completes](bug-repair-progress-counts-whole-extents.md)
+- [The progress of a repair moved only when an extent completed](bug-repair-progress-counts-whole-extents.md)
 - [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)
 - [A repeated recovery of control reused its incarnation](bug-repeated-recovery-reuses-incarnation.md)
 - [A test delivered a response from after its power loss](bug-response-after-simulated-power-loss.md)
@@ -136,8 +165,11 @@ The README lists those that are still [open](../README.md#known-issues).
 - [In an outage of control, a restarted index store took all ranges and stopped their log](bug-restarted-store-took-all-ranges.md)
 - [A control group that was restored from copies deleted later objects](bug-restored-control-deletes-later-extents.md)
 - [A restored control group can issue a bucket ID twice](bug-restored-control-reissues-bucket-id.md)
+- [A restored site and one more voter proved each other](bug-restored-site-and-voter-proved-each-other.md)
+- [A revocation through an index or storage node had no effect](bug-revocation-through-node-without-secrets.md)
 - [A revoked administrator's key created a new one](bug-revoked-administrator-changed-cluster.md)
 - [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
+- [A rollback in a provisionally sealed extent waited for the scrub](bug-rollback-in-provisional-seal.md)
 - [A recovery after a rotation of the root key lost all other access keys](bug-root-key-rotation-loses-access-keys.md)
 - [A scope with `*` in its prefix was accepted](bug-scope-with-a-wildcard-matched-nothing.md)
 - [A key with scopes could remove versioning from an empty bucket](bug-scoped-key-removes-versioning.md)
@@ -146,14 +178,20 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An extent with five rebuilt slots was never sealed](bug-seal-ignores-fence-on-damaged-slot.md)
 - [A new group could elect a second leader for its first term](bug-second-leader-of-first-term.md)
 - [A copy onto its own key committed without the conditions that it relied on](bug-self-copy-assumptions-unchecked.md)
+- [After a stop of the nodes one by one, eight voters serve nothing](bug-sequential-stop-needs-the-last-voters.md)
 - [A stripe with two wrongly encoded units was unreadable](bug-several-wrong-units.md)
 - [A shutdown dropped the pending hints of garbage and damage](bug-shutdown-drops-hints.md)
 - [Slow readers of listings blocked DeleteObjects](bug-slow-listings-block-deletions.md)
+- [A slow PUT was acknowledged despite recorded damage](bug-slow-put-ignored-recorded-damage.md)
 - [A source that timed out was chosen again for every unit](bug-slow-source-stalls-repair.md)
+- [A small step back of the clocks repeated Last-Modified](bug-small-step-back-repeated-last-modified.md)
+- [A snapshot hid a fork that was over 64 terms old](bug-snapshot-hid-old-fork.md)
 - [A snapshot overwrote another history that had the same terms](bug-snapshot-overwrites-fork-in-repeated-term.md)
-- [Moves that restore the spread overfill a smaller machine](bug-spread-moves-overfill-smaller-machine.md)
+- [Moves that restore the spread overfilled a smaller machine](bug-spread-moves-overfill-smaller-machine.md)
 - [A copy that waited for storage sent no status, and outlived its client](bug-stalled-copy-ignores-client.md)
 - [Intact drives stayed failed after a stall](bug-stalled-drive-stays-failed.md)
+- [A start with wrong clocks expired objects and ended quarantines](bug-start-with-wrong-clocks-expired-objects.md)
+- [A starting node accepted withdrawn certificates](bug-starting-node-accepted-withdrawn-certificates.md)
 - [The status paired codes with the margins of other codes](bug-status-paired-codes-with-wrong-margins.md)
 - [`status` recommended a recovery where an attestation loses nothing](bug-status-recommends-recovery-for-five-voters.md)
 - [The status understated the age of the recovery point](bug-status-understates-recovery-lag.md)
@@ -161,15 +199,17 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A replaced drive was removed while an open extent needed it](bug-superseded-drive-removed-early.md)
 - [A truncated form stored a partial object](bug-truncated-form-stores-partial-object.md)
 - [A truncated table stopped reads, and the store kept leading](bug-truncated-table-stops-reads.md)
+- [Two sites that restarted together moved the cluster time](bug-two-restarted-sites-moved-the-time.md)
 - [A revocation is acknowledged although it is not archived](bug-unarchived-revocation-is-acknowledged.md)
 - [A range stayed without a leader after a swap of voters](bug-unconfirmed-learners-are-promoted.md)
 - [Undelete destroyed a noncurrent null version](bug-undelete-destroys-null-version.md)
 - [One failed object hid the gap warning of `undelete`](bug-undelete-failure-hides-gap.md)
 - [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)
+- [Undelete silently missed deletions after a step back](bug-undelete-missed-deletions-after-a-step-back.md)
 - [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)
 - [`undelete` restored objects that were deleted before `--time`](bug-undelete-restores-earlier-deletions.md)
 - [`undelete` copied another owner's objects, or found no deleted bucket](bug-undelete-selects-wrong-buckets.md)
-- [A group that cannot be fenced is not rebuilt](bug-unfenced-group-is-not-rebuilt.md)
+- [A group that could not be fenced was not rebuilt](bug-unfenced-group-is-not-rebuilt.md)
 - [A drive whose reads all failed kept its slots](bug-unreadable-drive-is-never-failed.md)
 - [An unsigned header cancelled a signed length, range or condition](bug-unsigned-header-cancels-signed-limit.md)
 - [A certificate that was replaced before its first use stayed valid](bug-unused-certificate-stayed-valid.md)
@@ -180,6 +220,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Deleting the versions of one key stalled its range](bug-version-purge-stalls-range.md)
 - [Drives acknowledged writes to deleted and rolled-back shard files](bug-write-to-changed-shard-file.md)
 - [XML attributes took a gateway past memory_limit](bug-xml-attributes-exceed-memory.md)
+- [A drive that returned only zeros kept its slots](bug-zeroed-drive-is-never-failed.md)
 
 ## Design decisions
 

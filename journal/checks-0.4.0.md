@@ -11,14 +11,26 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | 96 simulation schedules: 16 each from the seeds 900000, 900100, ... 900500 | `7bcc1e7` | All pass. Three reported an unrecoverable stripe, although every key read back. |
 | The 19 scenarios of `-faults.full`, without the random schedules | `aa56812` | 17 passed. The crash points showed [lost log lines](bug-killed-node-lost-log-lines.md), and pass since that fix. `TestHotPrefixSplitsUnderLoad` could not send its 25,000 requests per second at a load average above 100, with a correct history; at `302a82c`, it passed twice on the idle machine. |
 | `recover` and then `admin audit`, under 300 PUT/s whose date changed every 7 s, on 9 nodes | Just before `bb267aa` | Both finished while the load ran: in 169 s on an overloaded machine, and in 3 s for 40,208 keys in 203 ranges. |
-
-No such attempt followed these fixes:
-
-- [Deletions in several steps](bug-one-deletion-request-overflowed-change-buffer.md)
-- [Abandoned stores are not current](bug-accepted-loss-discarded-last-stores.md)
+| Twelve histories under power loss, disk faults, restores and runbooks, with the independent checker | `08119d6` | About 611,000 requests. No loss; [one wrong header](bug-copy-named-wrong-source-version.md) and [one ineffective revocation](bug-revocation-through-node-without-secrets.md). Three runs did not finish. |
+| Five rolling upgrades from the 0.3.0 binary under load and faults, with rollbacks | Between `0eb5f5c` and `582e375` | No violation. The machine was saturated, so they do not show that no request fails. |
+| 174 schedules of the extended simulation | Up to `7f0520f` | 167 passed. Five missed a very short `erasure_period`, and two had errors of the test. None lost data or answered wrongly. |
 
 ## Leads
 
 These were seen once or only read, and have no test.
 
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.
+- After repeated power losses and emptied index directories, `recover --confirm` did not return within 150 s on a saturated machine. Likewise, eight DELETEs got 500 during a site's restart in an upgrade.
+- `MARGIN_EXHAUSTED` appeared for 40 s after a power loss without damage, and `DATA_UNRECOVERABLE` once while drives were only absent.
+- `scrub --wait` skips quarantined extents, and their damage hints are dropped, although `undelete` needs them.
+- Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, a seal that ends before a lost tail relies on repair to notice it.
+- The commit of a slow upload ignores new damage in a slot that another stripe has skipped, and may be refused after another node has sealed its extent in an outage.
+- A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A recovery might relocate rows to an abandoned output of the repacker.
+- `site-lost` is refused until `recover --release`, with a misleading reason. `undelete --dry-run` lists null versions that the real run omits. `attest --accept-data-loss` writes no list of unindexed uploads.
+- A snapshot might bring unarchived deleted rows to a spare that was already purged.
+- Under a stress of one key, five reads had another `Last-Modified` than the result of their copy.
+- A gateway that was cut off from its own site needed 5 to 26 s for a large map. A slow fetch of the map also delays the polling of peers for revocations.
+- A conditional PUT in progress succeeds after its key was narrowed to uploads only.
+- An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
+- Bucket IDs exceed 2^53, so JavaScript rounds `bucket_id` in the admin API.
+- The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
