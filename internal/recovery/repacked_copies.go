@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -41,7 +44,9 @@ func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.D
 	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { // An output is allocated after its inputs.
 		return table.isOmitted(row.Id) || isDangling[row.Id] || cluster.GetExtentSequence(row.Id) <= firstSequence
 	})
-	c.collectRecords(ctx, rows, recordsByKey)
+	extentReader := c.newExtentReader()
+	defer extentReader.Close()
+	collectRecords(ctx, extentReader, rows, recordsByKey)
 	var repairs errgroup.Group
 	repairs.SetLimit(concurrentRowReads)
 	for key, records := range recordsByKey {
@@ -49,7 +54,7 @@ func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.D
 			continue
 		}
 		repairs.Go(func() error {
-			if err := c.relocateKey(ctx, key, records, isDangling); err != nil {
+			if err := c.relocateKey(ctx, extentReader, key, records, isDangling); err != nil {
 				return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
 			}
 			return nil
@@ -59,9 +64,7 @@ func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.D
 }
 
 // collectRecords adds the records of rows to the keys that recordsByKey has.
-func (c *Client) collectRecords(ctx context.Context, rows []*clusterpb.Extent, recordsByKey map[index.Key][]format.RecordEntry) {
-	extentReader := c.newExtentReader()
-	defer extentReader.Close()
+func collectRecords(ctx context.Context, extentReader *reader.Reader, rows []*clusterpb.Extent, recordsByKey map[index.Key][]format.RecordEntry) {
 	var mutex sync.Mutex
 	var scans errgroup.Group
 	scans.SetLimit(maxConcurrentExtents)
@@ -83,7 +86,7 @@ func (c *Client) collectRecords(ctx context.Context, rows []*clusterpb.Extent, r
 }
 
 // relocateKey replaces the locators of key in the extents of isDangling by their copies among records.
-func (c *Client) relocateKey(ctx context.Context, key index.Key, records []format.RecordEntry, isDangling map[uint64]bool) error {
+func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, key index.Key, records []format.RecordEntry, isDangling map[uint64]bool) error {
 	references, err := c.index.GetReferences(ctx, []index.Key{key})
 	if err != nil {
 		return err
@@ -94,9 +97,14 @@ func (c *Client) relocateKey(ctx context.Context, key index.Key, records []forma
 		return err
 	}
 	for _, record := range records { // Release 0.3.0 gives a merged record a random seed, so only a whole object is recognized.
-		if err == nil && row.VersionId == record.VersionID && row.Size == uint64(record.Locator.Length) {
+		if err != nil || row.VersionId != record.VersionID || row.Size != uint64(record.Locator.Length) {
+			continue
+		}
+		data, readErr := extentReader.Read(ctx, record.Locator, 0, int(record.Locator.Length))
+		if readErr == nil && matchesETag(row, data.Bytes) { // Otherwise the key remains dangling, and is reported.
 			relocations = append(relocations, &indexpb.Relocation{OldLocators: row.Locators, NewLocator: record.Locator})
 		}
+		data.Release()
 	}
 	relocations = slices.DeleteFunc(relocations, func(relocation *indexpb.Relocation) bool {
 		return !slices.ContainsFunc(relocation.OldLocators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] })
@@ -108,6 +116,15 @@ func (c *Client) relocateKey(ctx context.Context, key index.Key, records []forma
 		}
 	}
 	return nil
+}
+
+// matchesETag reports whether content is the object of row. A version ID does not prove that, because all attempts of a copy share one.
+func matchesETag(row *indexpb.Object, content []byte) bool {
+	digest := md5.Sum(content)
+	if row.PartCount == 1 {
+		digest = md5.Sum(digest[:])
+	}
+	return bytes.Equal(digest[:], row.Etag)
 }
 
 // recordSignature is the sum of the checksum seeds and of the lengths of consecutive records. Repacking preserves it.
