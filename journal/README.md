@@ -104,6 +104,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A gateway whose registration was lost accepted a revoked key](bug-lost-registration-keeps-revoked-key.md)
 - [One undecodable stripe delayed the repair of its extent's other stripes](bug-lost-stripe-delayed-repair.md)
 - [Maintenance deferred the rebuild of a replaced drive](bug-maintenance-deferred-replaced-drive.md)
+- [Many dangling keys made every recovery fail](bug-many-dangling-keys-blocked-recovery.md)
 - [A secret in the position of an access key ID reached the trace and the logs](bug-misplaced-secret-logged.md)
 - [A missing node name was reported as an error of `rack`](bug-missing-node-name-was-blamed-on-rack.md)
 - [A new administrator's key got 401](bug-new-administrator-key-refused.md)
@@ -139,6 +140,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
 - [A recovery of control hid that a bucket is versioned](bug-recovery-hides-versioning.md)
 - [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
+- [A recovery moved a row to other bytes with its version ID](bug-recovery-moved-row-to-other-bytes.md)
 - [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
 - [A recovery preferred the log of a discarded history](bug-recovery-prefers-discarded-history.md)
 - [A recovery was refused without the largest site](bug-recovery-refused-without-largest-site.md)

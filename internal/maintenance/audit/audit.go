@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	auditPageSize = 1000
+	auditPageSize              = 1000
+	maxConcurrentConfirmations = 256
 	// partPageSize is the number of parts read at once from an upload that is too large for a page of keys.
 	partPageSize = 100
 	// maxCachedExtents bounds the extent rows that one audit remembers.
@@ -232,11 +233,16 @@ func (a *auditPass) checkKeys(ctx context.Context, keys ...*indexpb.KeyReference
 	if err := a.loadExtents(ctx, keys); err != nil {
 		return err
 	}
-	for _, key := range keys {
+	confirmed, err := a.confirmDefectiveLocators(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for keyIndex, key := range keys {
 		for _, locator := range key.Locators {
 			a.report.ReferencedBytes += uint64(locator.Length)
-			if err := a.checkLocator(ctx, key, locator); err != nil {
-				return err
+			row := a.extents[locator.ExtentId]
+			if reason := describeDefect(row, locator); reason != "" && confirmed[keyExtent{keyIndex, locator.ExtentId}][encodeLocator(locator)] {
+				a.report.addDangling(row, DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason})
 			}
 		}
 	}
@@ -267,26 +273,55 @@ func (a *auditPass) loadExtents(ctx context.Context, keys []*indexpb.KeyReferenc
 	return nil
 }
 
-// checkLocator reports locator if it is still in the index after its extent was found defective.
-// This order excludes a concurrent rewrite.
-func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences, locator *clusterpb.Locator) error {
-	row := a.extents[locator.ExtentId]
-	reason := describeDefect(row, locator)
-	if reason == "" {
-		return nil
+// keyExtent is the position of a key in its page, and an extent that it refers to.
+type keyExtent struct {
+	keyIndex int
+	extentID uint64
+}
+
+// confirmDefectiveLocators returns the encoded locators that keys still have in the extents that were found defective.
+// This order excludes a concurrent rewrite. The reads are concurrent, because each takes two round trips between sites.
+func (a *auditPass) confirmDefectiveLocators(ctx context.Context, keys []*indexpb.KeyReferences) (map[keyExtent]map[string]bool, error) {
+	confirmed := map[keyExtent]map[string]bool{}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentConfirmations)
+	for keyIndex, key := range keys {
+		for _, locator := range key.Locators {
+			pair := keyExtent{keyIndex, locator.ExtentId}
+			if confirmed[pair] != nil || describeDefect(a.extents[locator.ExtentId], locator) == "" {
+				continue
+			}
+			current := map[string]bool{}
+			confirmed[pair] = current
+			reads.Go(func() error {
+				references, err := a.index.GetReferences(ctx, []index.Key{{BucketID: key.BucketId, Name: key.Key}}, pair.extentID)
+				if err != nil {
+					return err
+				}
+				for _, found := range references[0].Locators {
+					current[encodeLocator(found)] = true
+				}
+				return nil
+			})
+		}
 	}
-	references, err := a.index.GetReferences(ctx, []index.Key{{BucketID: key.BucketId, Name: key.Key}}, locator.ExtentId)
-	if err != nil || !slices.ContainsFunc(references[0].Locators, locator.EqualVT) {
-		return err
-	}
+	return confirmed, reads.Wait()
+}
+
+func encodeLocator(locator *clusterpb.Locator) string {
+	encoded, _ := locator.MarshalVT() // It cannot fail for this message.
+	return string(encoded)
+}
+
+// addDangling records entry, whose extent has row, which may be nil.
+func (r *Report) addDangling(row *clusterpb.Extent, entry DanglingEntry) {
 	if row.GetState() == clusterpb.Extent_QUARANTINED {
-		a.report.quarantinedExtents[row.Id] = row
+		r.quarantinedExtents[row.Id] = row
 	}
-	a.report.DanglingCount++
-	if a.report.listsAll || a.report.DanglingCount <= maxReportedEntries {
-		a.report.Dangling = append(a.report.Dangling, DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason})
+	r.DanglingCount++
+	if r.listsAll || r.DanglingCount <= maxReportedEntries {
+		r.Dangling = append(r.Dangling, entry)
 	}
-	return nil
 }
 
 // describeDefect returns why row does not hold locator's record, or "" if it may.

@@ -1,0 +1,70 @@
+package correctness
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance/audit"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+type emptyExtentTable struct{ cluster.ExtentTable }
+
+func (emptyExtentTable) GetExtents(context.Context, []uint64) ([]*clusterpb.Extent, error) {
+	return nil, nil
+}
+
+func TestAuditListsAPageOfDanglingKeysBetweenDistantSites(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 100 * time.Millisecond})
+		keys := f.putObjects(0, "key", 400)
+		entries, err := audit.ListDangling(t.Context(), f.Node(0).Index, emptyExtentTable{})
+		if err != nil || len(entries) != len(keys) {
+			t.Errorf("the audit listed %d entries with error %v, expected %d", len(entries), err, len(keys))
+		}
+	})
+}
+
+// All attempts of a copy have one version ID, although their sources can differ.
+func TestAcceptedLossMovesNoRowToOtherBytesOfItsVersionID(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
+			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "10s",
+		}})
+		f.requireSuccess(http.MethodPut, "key", "right")
+		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: "key"})
+		requireNoError(t, err)
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		f.deleteKeys([]string{"key"})
+		_, err = callAdmin(f, 0, adminapi.StartErasure, adminapi.Empty{})
+		requireNoError(t, err)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(row.Locators[0].ExtentId) })
+		content := object.Content{Body: body{bytes.NewReader([]byte("wrong"))}, Size: int64(row.Size), VersionID: row.VersionId}
+		_, err = f.Node(0).Store.Put(t.Context(), f.toAddress("key"), content, object.Metadata{}, object.Conditions{})
+		requireNoError(t, err)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		report := f.acceptDataLoss(f.ListNodes()...)
+		if !slices.ContainsFunc(report.DanglingKeys, func(key recovery.DanglingKey) bool { return key.Key == "key" }) {
+			t.Errorf("the key is not listed as dangling, and has the bytes %q", f.sendRequest(0, http.MethodGet, "key", "").body)
+		}
+	})
+}
