@@ -25,7 +25,7 @@ A record that 0.3.0 has merged has a random seed, and is used only if it is the 
 
 ## Test
 
-`TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`
+`TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`. `TestCopiesMatchARecordThatRelease030Merged` is expected to fail.
 
 ## Cost
 

@@ -144,7 +144,7 @@ func describeUnfinishedRecovery(report recovery.Report, err error) error {
 // checkRecovery returns a resultError if more than the writes after the recovery point may be lost.
 func checkRecovery(report recovery.Report) error {
 	hasWarning := func(result *recovery.Result) bool {
-		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0)
+		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0 || result.MayMixHistories)
 	}
 	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.LostBucketCount+report.UncheckedGroupCount > 0, exitWarning, "the recovery has finished with warnings")
 }
@@ -236,6 +236,9 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 	}
 	for _, gap := range result.Gaps {
 		fmt.Fprintf(output, "  WARNING: the log has a gap, so writes may be lost for the keys %s.\n", gap)
+	}
+	if result.MayMixHistories {
+		fmt.Fprintln(output, "  WARNING: replicas were contradicted earlier, and rows of the discarded history may have replaced later ones.")
 	}
 	if result.LostAccessKeyCount > 0 {
 		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)

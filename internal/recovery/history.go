@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,8 @@ type history struct {
 	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
 	lastLegacyChangeMs int64
+	// hasDiscardedBatch reports a replayed batch for which isBatchDiscarded holds. It requires a history with one base.
+	hasDiscardedBatch bool
 	// lastPosition is nil, or the encoded position after which changes are ignored.
 	lastPosition []byte
 }
@@ -148,6 +151,15 @@ func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestM
 	return mapVersion >= base.ForkVersion && (position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs)
 }
 
+// maxCommitDelay is the age at which an entry is presumed to be either committed or dropped.
+const maxCommitDelay = 5 * time.Second
+
+// isBatchDiscarded reports whether a batch follows the checkpoint of base by position, but precedes it by time. After a
+// fork, that indicates the discarded history. It depends on clocks, so it only causes a warning.
+func isBatchDiscarded(base *recoverypb.Base, position *backuppb.Position, newestMs int64) bool {
+	return base.ForkVersion != 0 && position.IsAfter(base.Position) && newestMs+maxCommitDelay.Milliseconds() < base.Checkpoint.GetStartMs()
+}
+
 func (h *history) addChangeSet(message []byte) error {
 	set := &backuppb.ChangeSet{}
 	if err := set.UnmarshalVT(message); err != nil {
@@ -163,6 +175,11 @@ func (h *history) addChangeSet(message []byte) error {
 		}
 		if !slices.ContainsFunc(h.findBases(batch.Span), isReplayed) {
 			continue
+		}
+		if len(h.bases) == 1 && isBatchDiscarded(h.bases[0], batch.Position, newestMs) {
+			h.mutex.Lock()
+			h.hasDiscardedBatch = true
+			h.mutex.Unlock()
 		}
 		if err := h.addBatch(writes, batch, set.MapVersion); err != nil {
 			return err

@@ -43,6 +43,8 @@ type Result struct {
 	UndecodableStripes []string `json:"undecodable_stripes,omitempty"`
 	// LostAccessKeyCount counts the access keys that the root key of the control node could not decrypt.
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
+	// MayMixHistories reports that some rows can belong to the history that was discarded after a contradiction.
+	MayMixHistories bool `json:"may_mix_histories,omitempty"`
 }
 
 // Report is the outcome of Recover. A store that had its quorum has no result.
@@ -261,7 +263,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, err := c.readArchivedMap(ctx, found, surveyed)
+	clusterMap, mayMixHistories, err := c.readArchivedMap(ctx, found, surveyed)
 	if err != nil {
 		return nil, err
 	}
@@ -281,6 +283,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 		return nil, err
 	}
 	job := restoreJob{declared: declared, store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
+	job.mayMixHistories = mayMixHistories
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
@@ -307,16 +310,20 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 }
 
 // readArchivedMap returns the newest state of each entity of the map, even if it follows a gap in the log.
-func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
+// mayMixHistories reports evidence that the checkpoint or the log belongs to the history that a fork has discarded.
+func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (clusterMap *cluster.Map, mayMixHistories bool, err error) {
 	bases, err := c.chooseBases(surveyed, []*backuppb.KeySpan{{}}, found.manifests)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
 	var encoded []byte
 	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
 	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
+		mayMixHistories = h.hasDiscardedBatch || !bases[0].IgnoresLog && slices.ContainsFunc(found.manifests, func(manifest *backuppb.Manifest) bool {
+			return manifest.ForkVersion > bases[0].ForkVersion
+		})
 		return h.scanLatest(ctx, bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
 			if !state.IsAccessKeyRow(key) {
 				encoded = append(encoded, value...)
@@ -325,9 +332,10 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	})
 	update := &clusterpb.MapUpdate{Version: 1}
 	if err := errors.Join(err, update.UnmarshalVT(encoded)); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return cluster.NewEmptyMap().Apply(update)
+	clusterMap, err = cluster.NewEmptyMap().Apply(update)
+	return clusterMap, mayMixHistories, err
 }
 
 // admitVoters lets the running control voters open their stores.
@@ -440,6 +448,8 @@ type restoreJob struct {
 	incarnation  uint64
 	epochFloor   uint64
 	isDryRun     bool
+	// mayMixHistories is the result of readArchivedMap.
+	mayMixHistories bool
 }
 
 func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, error) {
@@ -470,7 +480,8 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		nodeID := job.clusterMap.Drives[driveID].NodeId
 		return running[nodeID] != nil || c.isGone(job.declared, nodeID)
 	})
-	result := newResult(job.bases)
+	result := newResult(job.bases, job.clusterMap.Header.ForkVersion)
+	result.MayMixHistories = result.MayMixHistories || job.mayMixHistories
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for nodeID, request := range requests {
@@ -503,11 +514,14 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	return result, c.runStep(describe, calls.Wait)
 }
 
-func newResult(bases []*recoverypb.Base) *Result {
+func newResult(bases []*recoverypb.Base, forkVersion uint64) *Result {
 	result := &Result{}
 	for _, base := range bases {
 		if base.Checkpoint == nil {
 			result.SurvivorCount++
+		}
+		if !base.IgnoresLog && base.ForkVersion < forkVersion {
+			result.MayMixHistories = true
 		}
 	}
 	return result

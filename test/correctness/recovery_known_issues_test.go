@@ -341,48 +341,155 @@ func TestFullClusterKeepsTheExtentsOfItsRecoveryPoint(t *testing.T) {
 	})
 }
 
+// forkIndex returns a cluster whose contradicted index voters were just emptied, with the keys that its history has and lacks.
 // The discarded history has higher positions than the one that continues.
+func forkIndex(t *testing.T) (f *fixture, voters []int, kept, absent []string) {
+	f = newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+	deleted := f.putObjects(0, "deleted", 1)
+	time.Sleep(maxLostWrites)
+	voters = f.listReplicaHolders(node.IndexStoreDirectory)
+	minority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return !slices.Contains(f.ListSite(2), nodeIndex) })
+	majority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })
+	f.Kill(voters...)
+	copies := f.copyNodeDisks(majority...)
+	f.Start(voters...)
+	f.waitUntilReadable(deleted)
+	for number := range 16 { // Each split raises the generation of the last range.
+		f.splitAt(fmt.Sprintf("a%02d", number))
+	}
+	discarded := f.putObjects(0, "discarded", 3)
+	f.putObjects(0, "deleted", 1)
+	time.Sleep(maxLostWrites)
+	f.Crash(voters...)
+	for nodeIndex, disks := range copies {
+		f.ReplaceDisks(nodeIndex, disks)
+	}
+	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
+	f.Kill(others...) // They have cached the routes of the later ranges.
+	f.Start(slices.Concat(others, majority)...)
+	f.waitUntilReadable(deleted)
+	f.deleteKeys(deleted)
+	kept = f.putObjects(0, "kept", 1)
+	f.Start(minority...)
+	f.waitForCriticalFinding("REPLICA_CONTRADICTED")
+	f.waitForCriticalFinding("DELETIONS_SUSPENDED") // Control has recorded the fork.
+	f.WipeIndexDisks(minority...)
+	f.Start(minority...)
+	return f, voters, kept, slices.Concat(deleted, discarded)
+}
+
 func TestRecoveryIgnoresTheLogOfAContradictedMinority(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
-		deleted := f.putObjects(0, "deleted", 1)
-		time.Sleep(maxLostWrites)
-		voters := f.listReplicaHolders(node.IndexStoreDirectory)
-		minority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return !slices.Contains(f.ListSite(2), nodeIndex) })
-		majority := slices.DeleteFunc(slices.Clone(voters), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })
-		f.Kill(voters...)
-		copies := f.copyNodeDisks(majority...)
-		f.Start(voters...)
-		f.waitUntilReadable(deleted)
-		for number := range 16 { // Each split raises the generation of the last range.
-			f.splitAt(fmt.Sprintf("a%02d", number))
-		}
-		discarded := f.putObjects(0, "discarded", 3)
-		f.putObjects(0, "deleted", 1)
-		time.Sleep(maxLostWrites)
-		f.Crash(voters...)
-		for nodeIndex, disks := range copies {
-			f.ReplaceDisks(nodeIndex, disks)
-		}
-		others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
-		f.Kill(others...) // They have cached the routes of the later ranges.
-		f.Start(slices.Concat(others, majority)...)
-		f.waitUntilReadable(deleted)
-		f.deleteKeys(deleted)
-		kept := f.putObjects(0, "kept", 1)
-		f.Start(minority...)
-		f.waitForCriticalFinding("REPLICA_CONTRADICTED")
-		f.WipeIndexDisks(minority...)
-		f.Start(minority...)
+		f, voters, kept, absent := forkIndex(t)
 		f.waitUntilHealthy()
 		time.Sleep(2 * maxLostWrites)
 		kept = append(kept, f.putObjects(0, "later", 1)...)
 		time.Sleep(maxLostWrites)
-		if report := f.loseAndRecoverMetadata(voters...); report.IsLogIncomplete() {
+		if report := f.loseAndRecoverMetadata(voters...); report.IsLogIncomplete() || report.Index.MayMixHistories {
 			t.Errorf("the recovery gave %+v, expected a complete log", report.Index)
 		}
-		f.requireKeys(0, kept, slices.Concat(deleted, discarded))
+		f.requireKeys(0, kept, absent)
+	})
+}
+
+// A missing warning ends the test without the symptom.
+func TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ keys of the discarded history`})
+	synctest.Test(t, func(t *testing.T) {
+		f, voters, _, absent := forkIndex(t)
+		report := f.loseAndRecoverMetadata(voters...)
+		if result := f.readObjects(0, absent); result.NoSuchKeyCount != len(absent) {
+			if result.ErrorCount > 0 || !report.Index.MayMixHistories {
+				t.Fatalf("the recovery gave %+v and the reads %+v, expected MayMixHistories and no error", report.Index, result)
+			}
+			t.Errorf("the recovery restored %d keys of the discarded history", result.IntactCount)
+		}
+	})
+}
+
+// recoverForkedControl counts the buckets that a recovery restores from a discarded history with higher positions and
+// map versions. Unless isForkRecorded, the minority is emptied without being contradicted.
+func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Report, discardedCount int) {
+	f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
+	const gatewayIndex = 9
+	time.Sleep(maxLostWrites)
+	voters := f.listReplicaHolders(node.ControlStoreDirectory)
+	listVoters := func(site int) []int {
+		return slices.DeleteFunc(f.ListSite(site), func(nodeIndex int) bool { return !slices.Contains(voters, nodeIndex) })
+	}
+	minority := listVoters(1)
+	copies := f.copyNodeDisks(slices.Concat(listVoters(0), listVoters(2))...) // A restart would allocate extents, which reveal the restore.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	createBuckets := func(round, bucketCount int) {
+		for number := range bucketCount {
+			_, err := f.Node(gatewayIndex).Control.CreateBucket(ctx, fmt.Sprintf("discarded-%d-%d", round, number), "alice")
+			requireNoError(t, err)
+		}
+		time.Sleep(maxLostWrites)
+	}
+	if isForkRecorded { // The map version must exceed the later fork version before the generation rises.
+		createBuckets(0, 10)
+	}
+	// Each replacement of a follower raises the generation.
+	for range 3 {
+		followers := slices.DeleteFunc(listVoters(1), func(nodeIndex int) bool {
+			return f.ListNodeIDs(nodeIndex)[0] == f.Node(gatewayIndex).Control.PresumedLeaderID()
+		})
+		f.WipeIndexDisks(followers...)
+		f.Start(followers...)
+		time.Sleep(maxLostWrites)
+		f.waitUntilHealthy()
+	}
+	createBuckets(1, 50)
+	f.crashAndRestore(copies)
+	f.Start(slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })...)
+	time.Sleep(maxLostWrites)
+	_, err := f.Node(gatewayIndex).Control.CreateBucket(ctx, "kept", "alice")
+	requireNoError(t, err)
+	if isForkRecorded {
+		f.Start(minority...)
+		f.waitForCriticalFinding("REPLICA_CONTRADICTED")
+		f.waitForCriticalFinding("DELETIONS_SUSPENDED")
+	}
+	f.WipeIndexDisks(minority...)
+	f.Start(minority...)
+	f.waitUntilHealthy()
+	time.Sleep(3 * maxLostWrites)
+	report = f.loseAndRecoverMetadata(voters...)
+	clusterMap, err := f.Node(gatewayIndex).Control.RefreshMap(t.Context())
+	requireNoError(t, err)
+	for _, bucket := range clusterMap.Buckets {
+		if strings.HasPrefix(bucket.Name, "discarded-") {
+			discardedCount++
+		}
+	}
+	return report, discardedCount
+}
+
+// A missing warning ends the test without the symptom.
+func TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ buckets of the discarded history`})
+	synctest.Test(t, func(t *testing.T) {
+		if report, discardedCount := recoverForkedControl(t, true); discardedCount > 0 {
+			if !report.Control.MayMixHistories {
+				t.Fatalf("the recovery gave %+v, expected MayMixHistories", report.Control)
+			}
+			t.Errorf("the recovery restored %d buckets of the discarded history", discardedCount)
+		}
+	})
+}
+
+func TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ buckets of the emptied minority`})
+	synctest.Test(t, func(t *testing.T) {
+		if _, discardedCount := recoverForkedControl(t, false); discardedCount > 0 {
+			t.Errorf("the recovery restored %d buckets of the emptied minority", discardedCount)
+		}
 	})
 }
 
