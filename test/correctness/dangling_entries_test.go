@@ -29,10 +29,15 @@ func TestAuditListsAPageOfDanglingKeysBetweenDistantSites(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 100 * time.Millisecond})
-		keys := f.putObjects(0, "key", 400)
+		keys := f.putObjects(0, "key", 200)
+		startTime := time.Now()
 		entries, err := audit.ListDangling(t.Context(), f.Node(0).Index, emptyExtentTable{})
 		if err != nil || len(entries) != len(keys) {
 			t.Errorf("the audit listed %d entries with error %v, expected %d", len(entries), err, len(keys))
+		}
+		// A page of 1,000 keys has a timeout of 30 s.
+		if elapsed := time.Since(startTime); elapsed > 4*time.Second {
+			t.Errorf("the audit took %v of virtual time, expected at most 4 s", elapsed)
 		}
 	})
 }
