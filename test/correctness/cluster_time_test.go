@@ -159,6 +159,7 @@ func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
 }
 
 func TestSimultaneousRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const voterCount = 9
 		var clockOffset atomic.Int64

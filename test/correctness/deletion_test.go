@@ -166,6 +166,7 @@ func TestControlLeaderWithoutExtentRowsDeletesNoFile(t *testing.T) {
 }
 
 func TestReferenceFoundAfterTheQuarantineRestoresTheExtent(t *testing.T) {
+	t.Parallel()
 	for name, isUnrecoverable := range map[string]bool{"by its directory": false, "by a search": true} {
 		t.Run(name, func(t *testing.T) {
 			runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {

@@ -128,6 +128,7 @@ func (f *fixture) divergeIndexReplica() (keys []string) {
 
 // One index drive loses a flush. The other eight replicas and all data drives are intact.
 func TestOneDivergedIndexReplicaLosesNoObject(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		keys := f.divergeIndexReplica()

@@ -60,6 +60,7 @@ func TestKeyChangeAppliesToARequestInProgress(t *testing.T) {
 }
 
 func TestScopedKeyCannotDeleteABucketWithVersioningOrRules(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		scoped := f.newScopedClient()

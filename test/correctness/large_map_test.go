@@ -11,6 +11,7 @@ import (
 
 // The ratio is that of the largest map, of about 60 MiB, on a link of 25 Mbit/s.
 func TestNodeStartsWhenItsMapTakesSecondsToArrive(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const nodeIndex, bucketCount, documentBytes, transferSeconds = 11, 32, 64 << 10, 20
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 4})

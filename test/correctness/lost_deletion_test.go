@@ -17,6 +17,7 @@ import (
 
 // The collector skips offline drives, so a deleted extent can keep a shard file until the next sweep.
 func TestRecoveryDoesNotRestoreDeletedExtentWithOneRemainingFile(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, deleted := loseMetadataUntilQuarantineEnds(t)
 		f.removeShardFiles(deleted.Id, erasure.Geometry(deleted.Geometry).Slots().Without(0))

@@ -83,6 +83,7 @@ func (f *fixture) releaseAndConverge() {
 }
 
 func TestRecoveryFromTheLossOfAllMetadata(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		present := f.putObjects(0, "a", 5)
@@ -131,6 +132,7 @@ func (f *fixture) requireNoSecretOnDrives(secret string) {
 }
 
 func TestRecoveryWithASiteDownReplacesItsOldReplicas(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 2, NodesPerSite: 3, DrivesPerNode: 2})
 		f.splitAt("m")
@@ -159,6 +161,7 @@ func TestRecoveryWithASiteDownReplacesItsOldReplicas(t *testing.T) {
 }
 
 func TestRecoveryAddsTheEntriesOfASurvivingMinority(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 3})
 		f.splitAt("m")
@@ -198,6 +201,7 @@ func (f *fixture) setDrivesFull(isFull bool) {
 }
 
 func TestRecoveryLeavesGroupsThatMayHaveAQuorum(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 4, NodesPerSite: 3, DrivesPerNode: 2})
 		present := f.putObjects(0, "a", 3)
@@ -221,6 +225,7 @@ func TestRecoveryLeavesGroupsThatMayHaveAQuorum(t *testing.T) {
 }
 
 func TestRecoveryOfOneCellLeavesTheOther(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 5, IndexCells: 2})
 		f.splitAt("m")
@@ -262,6 +267,7 @@ func (f *fixture) createQuarantinedExtent() *clusterpb.Extent {
 }
 
 func TestRecoveryFencesAndListsLostWrites(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 6})
 		present := f.putObjects(0, "a", 2)
@@ -305,6 +311,7 @@ func TestRecoveryFencesAndListsLostWrites(t *testing.T) {
 }
 
 func TestRecoveryDoesNotListRepackedObjectsAsUnindexed(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 6, Settings: map[string]string{
 			"extent_max_age": "10s", "epoch_interval": "2s", "collection_interval": "1s", "repack_age": "1s",
@@ -345,6 +352,7 @@ func (f *fixture) waitForLogWrite() {
 }
 
 func TestUndeleteCopiesBackFromQuarantinedExtents(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 7, Settings: map[string]string{
 			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "3s", "quarantine_period": "5m", "checkpoint_period": "20s",
@@ -404,6 +412,7 @@ func TestUndeleteCopiesBackFromQuarantinedExtents(t *testing.T) {
 }
 
 func TestOldStoresThatReturnAfterARecoveryServeNothing(t *testing.T) {
+	t.Parallel()
 	for _, cellID := range []uint32{1, 2} { // The nodes of cell 1 are also the voters of control.
 		t.Run(fmt.Sprint("cell=", cellID), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -438,6 +447,7 @@ func TestOldStoresThatReturnAfterARecoveryServeNothing(t *testing.T) {
 }
 
 func TestLaggingLogIsAFindingAndBlocksNoCommit(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 9})
 		keys := f.putObjects(0, "a", 1)

@@ -48,6 +48,7 @@ func TestDeletionOfNullVersionWithStaleMapHidesNoOtherVersion(t *testing.T) {
 }
 
 func TestUndeleteInSuspendedBucketKeepsTheNoncurrentNullVersion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.putVersions("key", "original")
@@ -84,6 +85,7 @@ func (f *fixture) collectUndeleteOutcomes(request recovery.UndeleteRequest) (out
 }
 
 func TestOverwritesOfTheNullVersionDoNotRestartANoncurrentAge(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)

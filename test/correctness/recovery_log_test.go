@@ -91,6 +91,7 @@ func countValidBytes(file drivefs.File, extentID uint64, slot int) (byteCount in
 }
 
 func TestRecoveryRestoresAPlacementGroupWhoseCreationWasLost(t *testing.T) {
+	t.Parallel()
 	for _, isSiteDown := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSiteDown=", isSiteDown), func(t *testing.T) {
 			t.Parallel()

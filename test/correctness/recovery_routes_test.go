@@ -11,6 +11,7 @@ import (
 
 // The gateway keeps running, and has cached the routes of ranges whose split the recovery loses.
 func TestRunningGatewayReachesKeysOfLostSplit(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})
 		voters := f.ListNodes()[:placement.VoterCount]

@@ -35,6 +35,7 @@ func TestRecoveryRefusesACellWhoseVotersAreOnlyStopped(t *testing.T) {
 
 // The command cannot tell whether the nine silent voters still serve a gateway that reaches no other node.
 func TestRecoveryNamesAGatewayThatIsCutOffWithTheLostVoters(t *testing.T) {
+	t.Parallel()
 	for name, isGatewaySilent := range map[string]bool{"silent": true, "without control": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

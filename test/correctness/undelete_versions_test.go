@@ -79,6 +79,7 @@ func (f *fixture) requireUndeleted(request recovery.UndeleteRequest, expected st
 }
 
 func TestUndeleteRestoresVersionsAtTheirPositions(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "purged", "a")
@@ -116,6 +117,7 @@ func TestUndeleteRestoresVersionsAtTheirPositions(t *testing.T) {
 }
 
 func TestUndeleteRestoresTheVersionsOfADeletedBucket(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
@@ -135,6 +137,7 @@ func TestUndeleteRestoresTheVersionsOfADeletedBucket(t *testing.T) {
 }
 
 func TestRelocationOfANewerVersionDoesNotHideADeletion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)

@@ -64,6 +64,7 @@ func (f *fixture) runWithClocksAhead(dayCount int, nodeIndexes ...int) {
 }
 
 func TestRulesExpireWhatIsDueInClusterTime(t *testing.T) {
+	t.Parallel()
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	requireNoError(t, err)
 	defer logFile.Close()
@@ -113,6 +114,7 @@ func TestRulesExpireWhatIsDueInClusterTime(t *testing.T) {
 }
 
 func TestRuleDeletesFromAnUnversionedBucketUnlessSuspendedOrRemoved(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
 		f.putRules("", "<Expiration><Days>1</Days></Expiration>")
@@ -248,6 +250,7 @@ func TestVersioningWaitsForItsClusterVersion(t *testing.T) {
 
 // Control records the last change as applied and the ranges lack it, as if the index's log had lost its end.
 func TestRecoveryKeepsVersionsAndEnforcesTheReportedConfiguration(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)

@@ -78,6 +78,7 @@ func newFixtureWithClockOffset(t *testing.T) (*fixture, func(offset time.Duratio
 }
 
 func TestDateRuleFollowsNoStepAfterItWasPut(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, restartNodes := newFixtureWithClockOffset(t)
 		key := f.putObjects(0, "date", 1)[0]
@@ -96,6 +97,7 @@ func TestDateRuleFollowsNoStepAfterItWasPut(t *testing.T) {
 }
 
 func TestUndeleteReportsAGapAfterAStepBack(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, restartNodes := newFixtureWithClockOffset(t)
 		key := f.putObjects(0, "deleted", 1)[0]
