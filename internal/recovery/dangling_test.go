@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -65,5 +67,34 @@ func TestCopiesMatchARecordThatRelease030Merged(t *testing.T) {
 	}
 	if replacedCount != len(locators) {
 		t.Errorf("the relocations replace %d of %d locators, expected all", replacedCount, len(locators))
+	}
+}
+
+func TestSeedThatMatchesByChanceMovesNoVersion(t *testing.T) {
+	makeLocators := func(seeds ...uint32) (locators []*clusterpb.Locator) {
+		for _, seed := range seeds {
+			locators = append(locators, &clusterpb.Locator{ExtentId: 1, StripeBlock: seed, ChecksumSeed: seed, Length: format.MaxRecordSize})
+		}
+		return locators
+	}
+	for name, test := range map[string]struct {
+		version                    *indexpb.Object
+		otherRecordCount, expected int
+	}{
+		"its own record":              {&indexpb.Object{VersionId: 7, Locators: makeLocators(1)}, maxUnverifiedPairs, 1},
+		"a record of another version": {&indexpb.Object{VersionId: 8, Locators: makeLocators(1)}, 0, 0},
+		"all parts":                   {&indexpb.Object{PartCount: 2, Locators: makeLocators(1, 2)}, maxUnverifiedPairs, 2},
+		"one of two parts":            {&indexpb.Object{PartCount: 2, Locators: makeLocators(1, 3)}, 0, 0},
+		"one part among few records":  {&indexpb.Object{PartCount: 1, Locators: makeLocators(1)}, 0, 1},
+		"one part among many records": {&indexpb.Object{PartCount: 1, Locators: makeLocators(1)}, maxUnverifiedPairs, 0},
+	} {
+		var records []format.RecordEntry
+		for _, locator := range makeLocators(1, 2) {
+			records = append(records, format.RecordEntry{Owner: format.Owner{VersionID: 7}, Locator: locator})
+		}
+		records = append(records, slices.Repeat([]format.RecordEntry{{Locator: &clusterpb.Locator{}}}, test.otherRecordCount)...)
+		if actual := matchVersions([]*indexpb.Object{test.version}, test.version.Locators, records, map[uint64]bool{1: true}); len(actual) != test.expected {
+			t.Errorf("%s: %d relocations, expected %d", name, len(actual), test.expected)
+		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/audit"
 )
@@ -91,7 +92,11 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 	if err != nil {
 		return err
 	}
-	relocations := matchCopies(references[0].Locators, records)
+	versions, err := c.listVersions(ctx, key)
+	if err != nil {
+		return err
+	}
+	relocations := matchVersions(versions, references[0].Locators, records, isDangling)
 	row, err := c.index.Get(ctx, key)
 	if err != nil && !errors.Is(err, index.ErrNotFound) && !errors.Is(err, index.ErrBucketDeleted) {
 		return err
@@ -118,6 +123,26 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 	return nil
 }
 
+// listVersions returns the rows of key, with their locators.
+func (c *Client) listVersions(ctx context.Context, key index.Key) (rows []*indexpb.Object, err error) {
+	const pageSize = 1000
+	scan := index.VersionScan{Prefix: indexkey.Encode(key.BucketID, key.Name), Limit: pageSize, IncludesLocators: true}
+	for cursor := (index.VersionCursor{Key: scan.Prefix}); bytes.Equal(cursor.Key, scan.Prefix); {
+		var page []*indexpb.ListedVersion
+		if page, cursor, err = c.index.ScanVersions(ctx, scan, cursor); errors.Is(err, index.ErrBucketDeleted) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, version := range page {
+			if version.Key == key.Name {
+				rows = append(rows, version.Object)
+			}
+		}
+	}
+	return rows, nil
+}
+
 // matchesETag reports whether content is the object of row. A version ID does not prove that, because all attempts of a copy share one.
 func matchesETag(row *indexpb.Object, content []byte) bool {
 	digest := md5.Sum(content)
@@ -125,6 +150,62 @@ func matchesETag(row *indexpb.Object, content []byte) bool {
 		digest = md5.Sum(digest[:])
 	}
 	return bytes.Equal(digest[:], row.Etag)
+}
+
+// maxUnverifiedPairs keeps the probability that one seed of a key matches by chance below one in a million.
+const maxUnverifiedPairs = 1 << 12
+
+// matchVersions is matchCopies for each of versions, and for the rest of allLocators, which belong to incomplete uploads.
+// A seed alone is no proof, so a record must also have its version's ID. The ID of a part is unknown: its copy counts
+// only if every dangling locator of that version has one, and if two seeds match or the key has few candidates.
+func matchVersions(
+	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool,
+) (relocations []*indexpb.Relocation) {
+	recordsByVersion := map[uint64][]format.RecordEntry{}
+	for _, record := range records {
+		recordsByVersion[record.VersionID] = append(recordsByVersion[record.VersionID], record)
+	}
+	type position struct {
+		extentID            uint64
+		stripeBlock, offset uint32
+	}
+	locate := func(locator *clusterpb.Locator) position {
+		return position{locator.ExtentId, locator.StripeBlock, locator.Offset}
+	}
+	isInVersion := map[position]bool{}
+	var partLists [][]*clusterpb.Locator
+	for _, version := range versions {
+		for _, locator := range version.Locators {
+			isInVersion[locate(locator)] = true
+		}
+		if version.PartCount == 0 {
+			relocations = append(relocations, matchCopies(version.Locators, recordsByVersion[version.VersionId])...)
+		} else {
+			partLists = append(partLists, version.Locators)
+		}
+	}
+	partLists = append(partLists, slices.DeleteFunc(slices.Clone(allLocators), func(locator *clusterpb.Locator) bool { return isInVersion[locate(locator)] }))
+	for _, locators := range partLists {
+		unmatched := map[position]bool{}
+		for _, locator := range locators {
+			if isDangling[locator.ExtentId] {
+				unmatched[locate(locator)] = true
+			}
+		}
+		if len(unmatched) == 0 {
+			continue
+		}
+		matches := matchCopies(locators, records)
+		for _, match := range matches {
+			for _, locator := range match.OldLocators {
+				delete(unmatched, locate(locator))
+			}
+		}
+		if len(unmatched) == 0 && (len(matches) > 1 || len(partLists)*len(records) <= maxUnverifiedPairs) {
+			relocations = append(relocations, matches...)
+		}
+	}
+	return relocations
 }
 
 // recordSignature is the sum of the checksum seeds and of the lengths of consecutive records. Repacking preserves it.
