@@ -140,6 +140,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
 - [A recovery of control hid that a bucket is versioned](bug-recovery-hides-versioning.md)
 - [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
+- [A recovery moved a version to another one's bytes, whose seed matched by chance](bug-recovery-matched-a-seed-by-chance.md)
 - [A recovery moved a row to other bytes with its version ID](bug-recovery-moved-row-to-other-bytes.md)
 - [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
 - [A recovery preferred the log of a discarded history](bug-recovery-prefers-discarded-history.md)
@@ -204,6 +205,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Two sites that restarted together moved the cluster time](bug-two-restarted-sites-moved-the-time.md)
 - [A revocation is acknowledged although it is not archived](bug-unarchived-revocation-is-acknowledged.md)
 - [A range stayed without a leader after a swap of voters](bug-unconfirmed-learners-are-promoted.md)
+- [An object whose time was not confirmed is dated by its first read](bug-unconfirmed-time-is-that-of-the-first-read.md)
 - [Undelete destroyed a noncurrent null version](bug-undelete-destroys-null-version.md)
 - [One failed object hid the gap warning of `undelete`](bug-undelete-failure-hides-gap.md)
 - [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)

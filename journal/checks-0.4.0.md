@@ -14,6 +14,8 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | Twelve histories under power loss, disk faults, restores and runbooks, with the independent checker | `08119d6` | About 611,000 requests. No loss; [one wrong header](bug-copy-named-wrong-source-version.md) and [one ineffective revocation](bug-revocation-through-node-without-secrets.md). Three runs did not finish. |
 | Five rolling upgrades from the 0.3.0 binary under load and faults, with rollbacks | Between `0eb5f5c` and `582e375` | No violation. The machine was saturated, so they do not show that no request fails. |
 | 174 schedules of the extended simulation | Up to `7f0520f` | 167 passed. Five missed a very short `erasure_period`, and two had errors of the test. None lost data or answered wrongly. |
+| A history with power loss and disk faults, with the independent checker | `ce51fde` | In 111,609 requests, [one late `Last-Modified`](bug-unconfirmed-time-is-that-of-the-first-read.md) and no other violation. All 11,216 keys were read back without each site. |
+| A rolling upgrade from the 0.3.0 binary: held version, rollback, second upgrade, recovery, a site plus a drive | `ce51fde` | No violation in 107,666 requests |
 
 ## Leads
 
@@ -34,3 +36,5 @@ These were seen once or only read, and have no test.
 - An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
 - Bucket IDs exceed 2^53, so JavaScript rounds `bucket_id` in the admin API.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
+- After an accepted loss, `admin audit` printed no dangling entry while versions in deleted extents were unreadable. The recovery had listed their key.
+- A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.
