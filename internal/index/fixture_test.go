@@ -109,7 +109,21 @@ func (f *fixture) expectReferences(name string, extentIDs ...uint64) {
 
 func (f *fixture) put(name string, versionID uint64) index.Released {
 	f.t.Helper()
-	released, err := f.client.Put(f.ctx, makeKey(name), epoch, makeObject(versionID), index.Conditions{})
+	return f.putObject(name, makeObject(versionID))
+}
+
+// putInEarlierSecond writes an object whose overwrite keeps the ModifiedMs of makeObject. Within one second, that
+// time would be provisional, and its confirmation depends on the duration of the commit.
+func (f *fixture) putInEarlierSecond(name string, versionID uint64) index.Released {
+	f.t.Helper()
+	object := makeObject(versionID)
+	object.ModifiedMs -= 1000
+	return f.putObject(name, object)
+}
+
+func (f *fixture) putObject(name string, object *indexpb.Object) index.Released {
+	f.t.Helper()
+	released, err := f.client.Put(f.ctx, makeKey(name), epoch, object, index.Conditions{})
 	f.expectSuccess(err)
 	return released
 }

@@ -14,7 +14,7 @@ import (
 func TestPutGetDeleteReportReleasedBytes(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.expectVersion("a", 0)
-		f.expectReleased(f.put("a", 1))
+		f.expectReleased(f.putInEarlierSecond("a", 1))
 		f.expectReleased(f.put("a", 2), 1)
 		object, err := f.client.Get(f.ctx, makeKey("a"))
 		if err != nil || !object.EqualVT(makeObject(2)) {
@@ -104,7 +104,7 @@ func (f *fixture) createUploadWithParts(name, uploadID string, partVersions ...u
 
 func TestCompletionKeepsExactlyTheListedParts(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
-		f.put("video", 1)
+		f.putInEarlierSecond("video", 1)
 		f.createUploadWithParts("video", "u", 11, 12, 13)
 		f.createUploadWithParts("video", "u\x00", 31)
 		released, err := f.putPart("video", "u", 2, 22)
