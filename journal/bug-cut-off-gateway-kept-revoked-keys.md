@@ -18,6 +18,7 @@ Key changes arrived only in the responses to heartbeats.
 After 5 s without a heartbeat, a node reads the map of one reachable gateway or control node per second, each in turn, and adopts its
 revocations and scopes. The RPC method exists in 0.3.0. No peer can add or restore a key. The first version asked
 nodes of every role, so a compromised storage node could have widened a scope.
+The polls also shared a goroutine with the fetch of a large map, which may take 30 minutes. They now have their own.
 
 A lease on the keys was rejected: it would stop all requests in an outage of control. For the same reason, a gateway
 keeps its keys if every node that it reaches is cut off too, because it observes the same in both cases.
@@ -25,7 +26,7 @@ keeps its keys if every node that it reaches is cut off too, because it observes
 ## Test
 
 `TestKeyChangesReachAGatewayThatIsCutOffFromControl` fails without the fix.
-`TestPeerCanRevokeKeysButNotAddOrRestoreThem` covers the merge.
+`TestPeerCanRevokeKeysButNotAddOrRestoreThem` covers the merge, and `TestSlowFetchOfTheMapDelaysNoRevocation` the fetch.
 
 ## Cost
 

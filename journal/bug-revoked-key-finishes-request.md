@@ -16,10 +16,11 @@ A request was authorized only before its body.
 ## Fix
 
 At the end of every body and copy, the gateway looks the key up in its current map, and applies a revocation or new scopes.
+The first version checked only the right to write again. It now repeats the checks of the right to read: for the source of a copy, and for a condition that reveals the object.
 
 ## Test
 
-`TestKeyChangeAppliesToARequestInProgress`.
+`TestKeyChangeAppliesToARequestInProgress`, `TestLossOfTheRightToReadAppliesToARequestInProgress`.
 
 ## Cost
 

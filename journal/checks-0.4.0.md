@@ -31,10 +31,8 @@ These were seen once or only read, and have no test.
 - `site-lost` is refused until `recover --release`, with a misleading reason. `undelete --dry-run` lists null versions that the real run omits. `attest --accept-data-loss` writes no list of unindexed uploads.
 - A snapshot might bring unarchived deleted rows to a spare that was already purged.
 - Under a stress of one key, five reads had another `Last-Modified` than the result of their copy.
-- A gateway that was cut off from its own site needed 5 to 26 s for a large map. A slow fetch of the map also delays the polling of peers for revocations.
-- A conditional PUT in progress succeeds after its key was narrowed to uploads only.
+- A gateway that was cut off from its own site needed 5 to 26 s for a large map.
 - An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
-- Bucket IDs exceed 2^53, so JavaScript rounds `bucket_id` in the admin API.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
 - After an accepted loss, `admin audit` printed no dangling entry while versions in deleted extents were unreadable. The recovery had listed their key.
 - A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.

@@ -114,8 +114,10 @@ func (r *request) checkRequest(header http.Header) error {
 			return err
 		}
 	}
-	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionRead) {
-		return errConditionOutOfScope
+	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) {
+		if err := r.requireRead(r.bucketName, r.key, errConditionOutOfScope); err != nil {
+			return err
+		}
 	}
 	return r.checkExpectedOwner(header.Get("X-Amz-Expected-Bucket-Owner"))
 }
@@ -175,7 +177,24 @@ func (r *request) confirmAccess() error {
 		return errInvalidAccessKeyID
 	}
 	r.accessKey = current
+	for _, checkRead := range r.readChecks {
+		if err := checkRead(); err != nil {
+			return err
+		}
+	}
 	return r.checkScopes()
+}
+
+// requireRead returns refusal unless the access key may read key. confirmAccess repeats the check.
+func (r *request) requireRead(bucketName, key string, refusal error) error {
+	checkRead := func() error {
+		if !allowsPrefix(r.accessKey, bucketName, key, permissionRead) {
+			return refusal
+		}
+		return nil
+	}
+	r.readChecks = append(r.readChecks, checkRead)
+	return checkRead()
 }
 
 func (r *request) checkScopes() error {

@@ -138,3 +138,40 @@ func TestScopesApplyInsideOperations(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfTheRightToReadAppliesToARequestInProgress(t *testing.T) {
+	clusterMap := buildAccessMap(t)
+	narrowedMap, err := clusterMap.Apply(&clusterpb.MapUpdate{BaseVersion: 1, Version: 2, AccessKeys: []*clusterpb.AccessKey{
+		{Id: "owner", Secret: "secret", Owner: "alice", Scopes: []*clusterpb.Scope{{Bucket: "photos", Put: true}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct{ name, value, expectedCode string }{
+		{"If-None-Match", "*", ""},
+		{"If-Match", `"0123456789abcdef0123456789abcdef"`, "AccessDenied"},
+		{"X-Amz-Copy-Source", "videos/private", "AccessDenied"},
+	} {
+		source, httpRequest := &fixedSource{cached: clusterMap}, httptest.NewRequest(http.MethodPut, "/photos/a", nil)
+		httpRequest.Header.Set(test.name, test.value)
+		if err := sigv4.NewSigner("owner", "secret", defaultRegion).Sign(httpRequest, sigv4.UnsignedPayload, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		r := newRequest(newHandler(Options{Source: source}), httptest.NewRecorder(), httpRequest)
+		err := errors.Join(r.route(), r.admit())
+		if err == nil && test.name == "X-Amz-Copy-Source" {
+			_, err = r.authorizeCopySource()
+		}
+		if err != nil {
+			t.Fatalf("%s: %v", test.name, err)
+		}
+		source.cached = narrowedMap
+		code := ""
+		if err := r.confirmAccess(); err != nil {
+			code = translateError(err).code
+		}
+		if code != test.expectedCode {
+			t.Errorf("%s: code %q, expected %q", test.name, code, test.expectedCode)
+		}
+	}
+}

@@ -156,9 +156,32 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	if r.http.ContentLength > 0 {
 		return nil, address, errInvalidRequest.withMessage("A request with x-amz-copy-source cannot have a body.")
 	}
+	if address, err = r.authorizeCopySource(); err != nil {
+		return nil, address, err
+	}
+	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
+		return nil, address, err
+	}
+	if source, err = r.store.Get(r.ctx, address); err != nil {
+		if _, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && address.VersionID != "" {
+			return nil, address, errInvalidRequest.withMessage("The source version %s is a delete marker.", address.VersionID)
+		}
+		return nil, address, translateAbsentVersion(err, address)
+	}
+	delete(r.writer.Header(), "x-amz-copy-source-version-id") // An earlier attempt may have had another source.
+	if source.VersionID != object.NullVersionID || address.VersionID != "" {
+		r.setHeader("x-amz-copy-source-version-id", source.VersionID)
+	}
+	if r.getCopySourceConditions().evaluate(&source.Info) != http.StatusOK {
+		return nil, address, errPreconditionFailed
+	}
+	return source, address, nil
+}
+
+func (r *request) authorizeCopySource() (address object.Address, err error) {
 	bucketName, key, versionID, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
 	if err != nil {
-		return nil, address, err
+		return address, err
 	}
 	err = r.checkWithFreshMap(func() error {
 		bucket, err := r.findOwnedBucket(bucketName)
@@ -166,28 +189,9 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 		return err
 	})
 	if err != nil {
-		return nil, address, err
+		return address, err
 	}
-	if !allowsPrefix(r.accessKey, bucketName, key, permissionRead) {
-		return nil, address, errOutOfScope
-	}
-	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
-		return nil, address, err
-	}
-	if source, err = r.store.Get(r.ctx, address); err != nil {
-		if _, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && versionID != "" {
-			return nil, address, errInvalidRequest.withMessage("The source version %s is a delete marker.", versionID)
-		}
-		return nil, address, translateAbsentVersion(err, address)
-	}
-	delete(r.writer.Header(), "x-amz-copy-source-version-id") // An earlier attempt may have had another source.
-	if source.VersionID != object.NullVersionID || versionID != "" {
-		r.setHeader("x-amz-copy-source-version-id", source.VersionID)
-	}
-	if r.getCopySourceConditions().evaluate(&source.Info) != http.StatusOK {
-		return nil, address, errPreconditionFailed
-	}
-	return source, address, nil
+	return address, r.requireRead(bucketName, key, errOutOfScope)
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {

@@ -186,6 +186,7 @@ func (c *Client) Start(transport *rpc.Transport) {
 	c.goroutines.Go(c.runHeartbeats)
 	c.goroutines.Go(c.runMapRefreshes)
 	c.goroutines.Go(c.runPeerMapFetches)
+	c.goroutines.Go(c.runKeyPolls)
 	c.goroutines.Go(c.runHintFlushes)
 }
 

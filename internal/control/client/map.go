@@ -196,16 +196,10 @@ func (c *Client) requestPeerMap(nodeID uint32) {
 	}
 }
 
-// runPeerMapFetches reads large updates from the nodes that the leader names and, without control, key changes from any node.
+// runPeerMapFetches reads large updates from the nodes that the leader names.
 func (c *Client) runPeerMapFetches() {
-	var poller keyPoller
-	pollTicks := time.Tick(keyPollInterval)
 	for {
 		select {
-		case <-pollTicks:
-			if nodeID := poller.choosePeer(c); nodeID != 0 {
-				c.goroutines.Go(func() { c.pollKeyChanges(nodeID) })
-			}
 		case nodeID := <-c.mapSources:
 			ctx, cancel := context.WithTimeout(c.lifetime, mapFetchTimeout)
 			response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())

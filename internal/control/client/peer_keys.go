@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -24,6 +25,15 @@ type keyPoller struct {
 	disconnectedDuration time.Duration
 	// queue holds the nodes that the current round has not polled, in random order.
 	queue []uint32
+}
+
+func (c *Client) runKeyPolls() {
+	var poller keyPoller
+	for timing.Sleep(c.lifetime, keyPollInterval) {
+		if nodeID := poller.choosePeer(c); nodeID != 0 {
+			c.goroutines.Go(func() { c.pollKeyChanges(nodeID) })
+		}
+	}
 }
 
 // choosePeer returns the node to poll in this keyPollInterval, or zero.

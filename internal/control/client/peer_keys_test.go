@@ -1,11 +1,21 @@
 package client
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/identity"
+	"github.com/tristore/tristore/internal/rpc/simnet"
 )
 
 func TestPeerCanRevokeKeysButNotAddOrRestoreThem(t *testing.T) {
@@ -40,4 +50,39 @@ func TestOnlyNodesWithSecretsAreSourcesOfKeyChanges(t *testing.T) {
 	if actual := slices.Sorted(slices.Values(listKeySources(m))); !slices.Equal(actual, []uint32{1, 2}) {
 		t.Errorf("the sources are nodes %v, expected 1 and 2", actual)
 	}
+}
+
+func TestSlowFetchOfTheMapDelaysNoRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const localID, slowID, promptID = 1, 2, 3
+		_, transports := simnet.NewTransports(t, 1, localID, slowID, promptID)
+		control.GetCachedMapMethod.Handle(transports[slowID], func(ctx context.Context, _ *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		control.GetCachedMapMethod.Handle(transports[promptID], func(context.Context, *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+			update := &clusterpb.MapUpdate{BaseVersion: 1, Version: 2, AccessKeys: []*clusterpb.AccessKey{{Id: "key", ModifiedVersion: 2, Revoked: true}}}
+			encoded, err := update.MarshalVT()
+			return &controlpb.MapResponse{Version: 2, MapUpdate: encoded}, err
+		})
+		roles := &clusterpb.Roles{Gateway: true}
+		nodes := []*clusterpb.Node{{Id: localID, Roles: roles}, {Id: slowID, Roles: roles}, {Id: promptID, Roles: roles}}
+		m, err := cluster.NewEmptyMap().Apply(&clusterpb.MapUpdate{Version: 1, Nodes: nodes, AccessKeys: []*clusterpb.AccessKey{{Id: "key", ModifiedVersion: 1}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		resolver := identity.NewResolver(identity.Config{NodeID: localID, FS: vfs.NewMem(), Directory: "/data", Logger: slog.New(slog.DiscardHandler)})
+		client, err := New(Config{Node: nodes[0], Identity: resolver})
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.currentMap.Store(m)
+		client.requestPeerMap(slowID)
+		client.Start(transports[localID])
+		defer client.Close()
+		time.Sleep(30 * time.Second)
+		if !client.Map().AccessKeys["key"].Revoked {
+			t.Fatal("the key is valid 30 s after a reachable peer has its revocation")
+		}
+	})
 }
