@@ -22,6 +22,7 @@ rows are listed separately. From cluster version 5, control selects them; before
 ## Test
 
 `TestPausedPackingBacklogDoesNotStopCompaction`, `TestCompactionWithoutHeadroomWritesOneOutput`.
+On real processes whose drives were 94% full, 0.3.0 compacted one extent with 13.5 MB of live data into five, and the fixed binary into one. The backlog of 4,096 extents ran only on virtual time.
 
 ## Cost
 
