@@ -13,11 +13,11 @@ Release 0.1.0 can leave a queued ingestion in its WAL. `pebble.Open` repeats its
 After a failed attempt, that `Open` gets an empty table for each that it opens, and waits 10 ms. It returns at once, or when the drive answers again for a table that is already open, and the store is reopened.
 Serving empty tables from the first error on was wrong: Pebble panics if the ingested table is empty while it replays the WAL.
 
-One case remains. A damaged block of a table that the flush has opened fails every attempt, so the store does not open until its directory is emptied. It no longer occupies a core.
-Abandoning that `Open` would leak its memtables and its lock.
+A damaged block of a table that the flush had already opened still failed every attempt, because Pebble keeps the table in its file cache. In a store without a ledger, that `Open` now gets a table only after
+all its blocks have been read. Damage then fails the opening of the table, the next attempt gets an empty one, and the store is moved aside. Abandoning the `Open` would have leaked its memtables and its lock.
 
 ## Test
-`TestStartWithAQueuedIngestionReturnsAfterIOErrors`, and `TestStartWithAQueuedIngestionOverADamagedTableReturns`, which is expected to fail.
+`TestStartWithAQueuedIngestionReturnsAfterIOErrors`, and `TestStartWithAQueuedIngestionOverADamagedTableReturns`.
 
 ## Cost
-None.
+The first start after 0.1.0 or 0.2.0 reads the tables that Pebble opens during it in full. Other starts do not.

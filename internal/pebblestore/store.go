@@ -69,6 +69,8 @@ type Store struct {
 	ledger        ledger
 	// isOpening is set during the pebble.Open that can write.
 	isOpening atomic.Bool
+	// predatesLedger is set before that pebble.Open if no start of release 0.3.0 or later has completed.
+	predatesLedger bool
 	// storeBytes belongs to MonitorDrive.
 	storeBytes uint64
 }
@@ -146,7 +148,9 @@ func (s *Store) checkLedger() error {
 	if err != nil {
 		return err
 	}
-	if _, err = new(ledger).load(database); err == nil {
+	hasIngestion, err := new(ledger).load(database)
+	if err == nil {
+		s.predatesLedger = !hasIngestion
 		err = s.loadFingerprints(database)
 	}
 	return errors.Join(err, database.Close(), s.Err())
@@ -193,7 +197,7 @@ func (s *Store) joinPath(elements ...string) string {
 
 func (s *Store) makeOptions() *pebble.Options {
 	options := MakeOptions(*s.config)
-	options.FS, options.Logger = s.fs, pebbleLogger{s.config.Logger, s.failure}
+	options.FS, options.Logger = validatingFS{s.fs, s}, pebbleLogger{s.config.Logger, s.failure}
 	// A failed store cannot read its tables, so no call may wait inside Pebble for a job that reads them:
 	// a compaction, or the flush of a queued ingestion. See journal/store-recovery.md.
 	options.L0StopWritesThreshold = math.MaxInt32 // writeStall replaces it.

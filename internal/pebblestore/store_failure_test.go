@@ -22,8 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // injectingFS also injects errors into recycled WALs, whose files errorfs does not wrap.
@@ -307,24 +305,30 @@ func TestStartWithAQueuedIngestionReturnsAfterIOErrors(t *testing.T) {
 }
 
 func TestStartWithAQueuedIngestionOverADamagedTableReturns(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the start has not returned`})
 	image := newStoreImage(t)
-	disk := makeDiskWithQueuedIngestion(image)
-	names, err := disk.List(testDatabasePath)
+	original := makeDiskWithQueuedIngestion(image)
+	names, err := original.List(testDatabasePath)
 	image.requireNoError(err)
-	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != tableSuffix })
-	file, err := disk.OpenReadWrite(path.Join(testDatabasePath, slices.Min(names)), vfs.WriteCategoryUnspecified)
-	image.requireNoError(err)
-	_, err = file.WriteAt([]byte("damage"), 0)
-	image.requireNoError(err, file.Close())
-	result := make(chan error, 1)
-	go func() {
-		_, err := image.open(disk)
-		result <- err
-	}()
-	select {
-	case <-result:
-	case <-time.After(5 * time.Second):
-		t.Fatal("the start has not returned")
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != tableSuffix }) {
+		info, err := original.Stat(path.Join(testDatabasePath, name))
+		image.requireNoError(err)
+		for offset := int64(0); offset < info.Size()-8; offset += 37 {
+			disk := cloneDisk(original)
+			file, err := disk.OpenReadWrite(path.Join(testDatabasePath, name), vfs.WriteCategoryUnspecified)
+			image.requireNoError(err)
+			_, err = file.WriteAt([]byte("damage"), offset)
+			image.requireNoError(err, file.Close())
+			description := fmt.Sprintf("the start with damage at offset %d of %s", offset, name)
+			image.requireNoError(requireReturn(t, description, func() error {
+				opened, err := image.open(disk)
+				if err != nil {
+					return err
+				}
+				if offset == 0 && !opened.HasQuarantine() {
+					t.Errorf("%s has not moved the store aside", description)
+				}
+				return opened.Close()
+			}))
+		}
 	}
 }
