@@ -86,7 +86,8 @@ the release of a witnessed counter, and the absence of a peer that sends but rec
 ## Runs that no voter can distinguish
 
 A rule sees only the disks and messages of the running voters. In each pair below they are the same, run A has no restore and should be served, and in run B
-service returns an old value. Every run B is within the promised bound of a site and a drive, with crashes and partitions. The copies are of whole machines, so the data drives agree with them.
+service returns an old value. Every run B is within the promised bound of a site and a drive, with crashes and partitions. The copies are snapshots of whole machines, so the data drives agree with them.
+The argument does not hold for copies of files, which [a store recognizes](bug-copied-files-were-proved.md).
 Sites are X, Y and Z.
 
 | Case | Run A | Run B | Present rule |
@@ -98,6 +99,8 @@ Sites are X, Y and Z.
 | Sequential stop | Z and one voter of Y stop, and then the other five. All return except V, one of the last two of Y. | The same stop, and the last five except V are copied. The five start, are attested, and commit. The copies are restored, and all return except V. | Waits in A |
 
 The runs B are `TestUnwitnessedRestoreServesNoOldValue`, which is expected to fail, `TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite`, `TestFourConfirmedVotersAndARestoredOneElectNoLeader` and `TestAbsentVotersDoNotProveARestoredSiteAndVoter`.
+`TestRestoreFromSnapshotsIsIndistinguishableFromRestart` runs all five pairs in the election's model. It checks that the reachable replicas have equal states in both runs, that the unreachable voters, the restored ones
+and those that miss the commit are each at most a site and a drive, and that an election keeps the invariants in A and loses a commit in B. In B, each reachable replica is either restored or has received no message, so nothing that a rule could add to its state would differ.
 A rule must therefore refuse both runs of a pair, serve both, or refuse the commit in B.
 
 | Rule | What it breaks |
@@ -113,10 +116,16 @@ A rule must therefore refuse both runs of a pair, serve both, or refuse the comm
 One rule would be within the bound: five proved voters could elect if the other four run and have new or rolled-back stores. It was not added, because it does nothing while a site is dark,
 and gives up the tolerance of one wrong proof when there is most reason to expect one.
 
-Evidence from outside the voters' disks could separate some pairs. Two kinds were proposed, and neither was built or tested:
+Evidence from outside the voters' directories separates only some variants of the pairs:
 
-- A sync counter on tmpfs, which a copy of a disk lacks. It covers restarts of processes, and no reboot. It proves a restored store wrongly if the copy includes that file.
-- Nodes without a vote that release V from its promise in the fourth pair. That needs four more nodes in V's site, and does nothing for a restored site.
+| Evidence | What it separates | What remains | State |
+| --- | --- | --- | --- |
+| The birth time of a file | Run B of every pair, if the files were copied | Snapshots. It proves no run A. | [Built](bug-copied-files-were-proved.md) |
+| A sync counter on the data drives | Run B, if only the index directory was restored | Whole machines | Built; see [Evidence](#evidence) |
+| A sync counter on tmpfs | Run A from run B, if only processes restarted. It would end the waits in that case. | Both runs of every pair can include a reboot, and a power loss always does. It proves a restored store wrongly if the copy includes that file. | Not built |
+| Nodes without a vote as witnesses | The fourth pair, if V's site has four more nodes: a majority of them releases V from its promise. | In the first three pairs, those of each site are restored, down or cut off with its voters. In the fifth they need not start for the commit. | Not built |
+
+The wrong answer of the first two pairs therefore has no fix that keeps the restart after a power loss without one site. The waits have none in general, but the last two rows could end some of them. Each needs a new way to prove a store, in which a mistake loses writes.
 
 The search for restores within the bound found one that the evidence does distinguish, [a site and one more voter](bug-restored-site-and-voter-proved-each-other.md). It is fixed.
 

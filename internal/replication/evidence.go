@@ -33,12 +33,16 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 //     absent is no witness, because it would agree with any copy that was taken during its absence.
 //   - Unproved: neither. Elections then assume that the store has forgotten entries.
 //
+// No witness proves a store whose files are a copy, because all that run may have missed its later syncs.
+//
 // A store that is not proved becomes current once all its replicas are confirmed. Until then it only
 // adds to its durable record of absent peers and of a rollback, so a restart cannot prove it.
 type evidence struct {
 	runNumber uint64
 	// initialAbandonmentRunID is state.AbandonmentRunId at the start of this run.
 	initialAbandonmentRunID uint64
+	// birthTime is that of the store's files in this run.
+	birthTime int64
 	// syncCount is the last count of this run that is durable. Only the log writer changes it.
 	syncCount atomic.Uint64
 	isProved  atomic.Bool
@@ -76,6 +80,17 @@ func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
 
 func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
 
+// isCopy reports whether the store's files were copied since it was last current.
+func (e *evidence) isCopy() bool { return e.state.BirthTime != 0 && e.state.BirthTime != e.birthTime }
+
+// recordBirthTime makes the present files the original ones.
+func (e *evidence) recordBirthTime() {
+	if e.state.BirthTime != e.birthTime {
+		e.state.BirthTime = e.birthTime
+		e.needsSync = true
+	}
+}
+
 // startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
 func (h *Host) startRun() error {
 	e := &h.evidence
@@ -95,6 +110,11 @@ func (h *Host) startRun() error {
 	e.hasCheckedDrives = h.config.DriveWitness == nil
 	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
+	if e.birthTime = h.store.ReadBirthTime(); e.isCopy() {
+		h.config.Logger.Warn("store is a copy, and is unproved until a leader confirms it or an operator attests it", "directory", h.config.Directory)
+	} else {
+		e.recordBirthTime()
+	}
 	return h.commitWithCounter(newBatch(h.store.database, nil))
 }
 
@@ -193,7 +213,7 @@ func (h *Host) evaluateEvidence() {
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
+	case !e.isProved.Load() && !e.state.IsRolledBack && !e.isCopy() && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
 		e.isProved.Store(slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByVoters))
 	}
 }
@@ -312,11 +332,15 @@ func (e *evidence) forgetRollback() {
 	e.state.MaskedRollbackRunNumber = 0
 	e.pendingFailure = nil
 	e.needsSync = true
+	e.recordBirthTime()
 }
 
 func (h *Host) tickEvidence() {
 	h.evaluateEvidence()
 	h.recordConfirmations()
+	if h.evidence.isCurrent() {
+		h.evidence.recordBirthTime()
+	}
 	h.recordAbsentPeers()
 	h.syncEvidence()
 }

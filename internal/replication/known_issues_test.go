@@ -52,6 +52,7 @@ func TestEightVotersServeAfterSequentialStop(t *testing.T) {
 	})
 }
 
+// A copy of a disk in memory has no birth time, so it stands for a snapshot.
 func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "old", expected "new"`})
 	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {

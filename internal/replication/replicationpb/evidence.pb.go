@@ -118,8 +118,11 @@ type EvidenceState struct {
 	AbandonmentRunId uint64 `protobuf:"fixed64,51,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
 	// The store lacks a counter of that run or a later one, so no operator has accepted its rollback.
 	IsRolledBackAfterAbandonment bool `protobuf:"varint,52,opt,name=is_rolled_back_after_abandonment,json=isRolledBackAfterAbandonment,proto3" json:"is_rolled_back_after_abandonment,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The birth time of the lock file when the store was last current, in Unix nanoseconds; 0 if unknown.
+	// Only this store reads it, and release 0.3.0 preserves it.
+	BirthTime     int64 `protobuf:"varint,53,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -199,6 +202,13 @@ func (x *EvidenceState) GetIsRolledBackAfterAbandonment() bool {
 		return x.IsRolledBackAfterAbandonment
 	}
 	return false
+}
+
+func (x *EvidenceState) GetBirthTime() int64 {
+	if x != nil {
+		return x.BirthTime
+	}
+	return 0
 }
 
 // Evidence is the part of a liveness heartbeat by which stores prove that they are current.
@@ -313,7 +323,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xf3\x02\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\x92\x03\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -321,7 +331,9 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\x12*\n" +
 	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\x12,\n" +
 	"\x12abandonment_run_id\x183 \x01(\x06R\x10abandonmentRunId\x12F\n" +
-	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\"\xe3\x02\n" +
+	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\x12\x1d\n" +
+	"\n" +
+	"birth_time\x185 \x01(\x03R\tbirthTime\"\xe3\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +

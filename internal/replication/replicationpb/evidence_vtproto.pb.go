@@ -51,6 +51,7 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r.MaskedRollbackRunNumber = m.MaskedRollbackRunNumber
 	r.AbandonmentRunId = m.AbandonmentRunId
 	r.IsRolledBackAfterAbandonment = m.IsRolledBackAfterAbandonment
+	r.BirthTime = m.BirthTime
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -163,6 +164,9 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 		return false
 	}
 	if this.IsRolledBackAfterAbandonment != that.IsRolledBackAfterAbandonment {
+		return false
+	}
+	if this.BirthTime != that.BirthTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -302,6 +306,13 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BirthTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BirthTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsRolledBackAfterAbandonment {
 		i--
@@ -531,6 +542,9 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if m.IsRolledBackAfterAbandonment {
 		n += 3
+	}
+	if m.BirthTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BirthTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -933,6 +947,25 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBackAfterAbandonment = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BirthTime", wireType)
+			}
+			m.BirthTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BirthTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
