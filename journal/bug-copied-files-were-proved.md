@@ -29,7 +29,7 @@ Also undetected are a restore that overwrites the lock file in place (`rsync --i
 
 ## Test
 `TestCopiedFilesAreNotProvedByWitnesses`, `TestCopiedFilesAreProvedAgainOnceCurrent`, `TestAcceptedLossContinuesFromCopiedFiles` and `TestDriveCheckTouchesLockFileAndKeepsItsBirthTime`.
-On real processes and ext4, restores with `cp -a` and with `rsync -a --delete` served the deleted key before the fix, and wait after it. XFS, and a real power loss, were not run.
+On real processes and ext4, restores with `cp -a` and with `rsync -a --delete` served the deleted key before the fix, and wait after it. Images of ext4 and XFS that were copied while mounted, as a power loss leaves them, kept the birth time of a file.
 
 ## Cost
 One field in a row that release 0.3.0 preserves, and one unsynced change of an inode per store and second.

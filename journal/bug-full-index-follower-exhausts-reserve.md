@@ -16,6 +16,7 @@ Refusing PUTs earlier was rejected: one full drive would stop all writes of its 
 An attempt for cells without a spare, `9741abf`, suspended such a follower while five other voters had space. It was reverted, because a model that tested it stopped all reads in two ways.
 A suspended follower soon needs a snapshot, which it has no space for, so two of them and a site outage left no quorum. Three in one site did not resume when the link between the other sites failed.
 Suspending at most one was not tried: with a site and a drive gone, that follower is still needed.
+Without a spare, each PUT must be stored by that follower, withheld from it, or refused. Withholding loses its vote earlier than a full drive does, and refusing breaks the promise that five voters with space suffice.
 
 ## Test
 `TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace`.
