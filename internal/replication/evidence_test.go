@@ -106,6 +106,23 @@ func TestRestoredVotersWaitForIntactOnes(t *testing.T) {
 	}
 }
 
+// The copies are in all sites, and agree with each other.
+func TestMinorityOfWitnessesProvesNoStore(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		restored := []uint32{1, 2, 3, 4}
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(restored...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.crashAndRestore(copies)
+		c.Start(restored...)
+		time.Sleep(evidenceDelay)
+		for _, nodeID := range restored {
+			requireEqual(t, "the restored store is proved", c.Host(nodeID).IsStoreProved(), false)
+		}
+	})
+}
+
 // The four copies agree with each other, and were most of the running voters.
 func TestRestoredSiteAndVoterDoNotProveEachOther(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {

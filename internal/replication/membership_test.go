@@ -100,9 +100,9 @@ func TestCellMoveUnderLoadLosesNoWriteAndDeletesOldRows(t *testing.T) {
 	})
 }
 
-// The leader dies right after it has applied the end of the joint configuration and told the old
+// runAfterUnannouncedJointExit moves the group to cell 1. The leader dies right after it has applied the end of the joint configuration and told the old
 // voters to delete themselves, and before any new voter has learned of that commit.
-func TestNewVotersLeaveJointConfigurationAfterOldOnesAreDeleted(t *testing.T) {
+func runAfterUnannouncedJointExit(t *testing.T, test func(t *testing.T, c *testCluster, leaderID uint32)) {
 	var cluster *testCluster
 	configure := func(nodeID uint32, config *replication.Config) {
 		config.OnReplicaChange = func(status replication.ReplicaStatus) {
@@ -117,8 +117,27 @@ func TestNewVotersLeaveJointConfigurationAfterOldOnesAreDeleted(t *testing.T) {
 		cluster = c
 		c.setCell(rootGroupID, 1)
 		c.WaitUntil("the old cell has no replica", func() bool { return len(c.Host(2).ListReplicas()) == 0 })
-		c.Crash(c.FindLeader(rootGroupID))
+		leaderID := c.FindLeader(rootGroupID)
+		c.Crash(leaderID)
 		requireEqual(t, "leader after the crash", c.FindLeader(rootGroupID), 0)
+		test(t, c, leaderID)
+	})
+}
+
+func TestNewVotersLeaveJointConfigurationAfterOldOnesAreDeleted(t *testing.T) {
+	runAfterUnannouncedJointExit(t, func(_ *testing.T, c *testCluster, _ uint32) { c.requireValue("key", "a") })
+}
+
+func TestFiveAttestedVotersLeaveJointConfigurationAfterOldOnesAreDeleted(t *testing.T) {
+	runAfterUnannouncedJointExit(t, func(t *testing.T, c *testCluster, leaderID uint32) {
+		followerIDs := slices.DeleteFunc(c.ListNodeIDs()[9:], func(nodeID uint32) bool { return nodeID == leaderID })
+		c.Crash(followerIDs...)
+		c.Start(followerIDs[:5]...)
+		c.requireNoLeader()
+		for _, nodeID := range followerIDs[:5] {
+			_, err := c.Host(nodeID).AttestStore()
+			requireNoError(t, err)
+		}
 		c.requireValue("key", "a")
 	})
 }

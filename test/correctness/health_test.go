@@ -122,7 +122,8 @@ func TestStoppedSiteIsOneFinding(t *testing.T) {
 
 func TestOnlyOneOfConcurrentSiteMaintenancesIsApproved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1})
+		// The latency makes all requests take their snapshots before the first commit.
+		f := newFixture(t, testcluster.Options{Seed: 1, SiteRTT: 20 * time.Millisecond})
 		time.Sleep(5 * time.Second)
 		var approvedCount, approvedSite atomic.Int32
 		var requests sync.WaitGroup

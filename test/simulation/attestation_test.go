@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -29,11 +30,12 @@ const missingEvidenceDelay = 5 * time.Second
 
 const quorumSize = placement.VoterCount/2 + 1
 
-// listSurvivingVoters returns the node IDs of the voters of descriptor whose stores are among hosts.
+// listSurvivingVoters returns the node IDs of the voters of descriptor whose stores are among hosts. It omits
+// outgoing voters, which delete their replicas once the end of the joint configuration is committed.
 func listSurvivingVoters(hosts map[uint32]*replication.Host, descriptor *replication.Descriptor) (nodeIDs []uint32) {
 	for _, member := range descriptor.Replicas {
 		host := hosts[member.NodeId]
-		if host != nil && host.StoreID() == member.StoreId && slices.Contains(descriptor.VoterNodeIDs(), member.NodeId) {
+		if host != nil && host.StoreID() == member.StoreId && election.IsIncomingVoter(member) {
 			nodeIDs = append(nodeIDs, member.NodeId)
 		}
 	}

@@ -48,6 +48,8 @@ type failure struct {
 	count     int
 	retryTime time.Time
 	online    erasure.SlotSet // A change of the online slots ends the delay.
+	// state is that of the row that failed. A change, such as the final seal, discards the failure.
+	state clusterpb.Extent_State
 	// isSecondPass means that the next task repeats a slot after errDamageReported, which did not raise count.
 	isSecondPass bool
 	// salvagedSlots lack only the stripes that are undecodable with online, in that generation of the group.
@@ -58,7 +60,7 @@ type failure struct {
 // addAttempt returns f after a further failed task. A lost stripe fails the rebuild of every slot, so it causes
 // no delay until all missing slots have the extent's other stripes.
 func (f failure) addAttempt(failed *task, err error) failure {
-	next := failure{count: f.count + 1, online: failed.online, generation: failed.group.GetGeneration()}
+	next := failure{count: f.count + 1, online: failed.online, state: failed.row.GetState(), generation: failed.group.GetGeneration()}
 	if next.generation == f.generation && next.online == f.online {
 		next.salvagedSlots = f.salvagedSlots
 	}
@@ -148,6 +150,9 @@ func (d *dispatcher) planQueue() {
 	clusterMap, now := d.service.config.Source.Map(), time.Now()
 	d.queue = nil
 	for extentID, row := range d.rows {
+		if d.failures[extentID].state != row.State {
+			delete(d.failures, extentID)
+		}
 		failed := d.failures[extentID]
 		next := planTask(clusterMap, row, failed.count)
 		if _, isRunning := d.running[extentID]; next != nil && !isRunning && (!now.Before(failed.retryTime) || next.online != failed.online) {
@@ -190,7 +195,7 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 		d.rows[extentID] = result.row
 	}
 	if previous := d.failures[extentID]; errors.Is(result.err, errDamageReported) && !previous.isSecondPass {
-		d.failures[extentID] = failure{count: previous.count, retryTime: time.Now().Add(secondPassDelay), online: finished.online, isSecondPass: true}
+		d.failures[extentID] = failure{count: previous.count, retryTime: time.Now().Add(secondPassDelay), online: finished.online, state: finished.row.State, isSecondPass: true}
 		return
 	}
 	if result.err != nil {

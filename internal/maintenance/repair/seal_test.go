@@ -110,3 +110,24 @@ func TestRebuildOfProvisionalSealKeepsBlocksThatAreAddedMeanwhile(t *testing.T) 
 		}
 	})
 }
+
+func TestFinalSealEndsTheDelayAfterFailedRebuilds(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, false, 100_000, 100_000)
+		for slot := range 10 {
+			f.corruptBlock(stored, slot, 0)
+		}
+		f.sealPrefix(stored, stored.stripes[1].StripeBlock)
+		f.replaceSlots(1, 2)
+		f.modifyGroup(1, func(group *clusterpb.Group) { group.Generation-- })
+		time.Sleep(5 * time.Minute)
+		if row := f.getRow(stored); !row.HasProvisionalSeal || row.Unrecoverable {
+			f.Fatalf("the row is {%v}, expected a provisional seal without a verdict", row)
+		}
+		f.sealPrefix(stored, stored.BlockCount)
+		time.Sleep(10 * time.Second)
+		if row := f.getRow(stored); !row.Unrecoverable {
+			f.Fatalf("the row is {%v} 10 s after its seal, expected it to be unrecoverable", row)
+		}
+	})
+}
