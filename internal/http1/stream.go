@@ -1,7 +1,9 @@
 package http1
 
 import (
+	"errors"
 	"net"
+	"os"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -72,20 +74,33 @@ func (s *stream) setAwaitedBytes(byteCount int) {
 	}
 }
 
-// Read implements io.Reader.
+// Read implements io.Reader. A long read of a body may be a pause of this process, during which the client's bytes
+// have arrived. It therefore leaves no debt, and those bytes are read before a timeout is reported.
 func (s *stream) Read(output []byte) (int, error) {
 	startTime := time.Now()
-	if moveDeadline(&s.readDeadline, startTime.Add(s.readAllowance)) {
+	byteCount, err := s.readUntil(output, startTime.Add(s.readAllowance))
+	duration := time.Since(startTime)
+	s.readAllowance -= duration
+	if !s.isReadRateLimited {
+		return byteCount, err
+	}
+	if duration > s.options.StallTimeout/2 {
+		s.readAllowance = max(s.readAllowance, 0)
+		if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			byteCount, err = s.readUntil(output, time.Now().Add(deadlineTolerance))
+		}
+	}
+	s.readAllowance = min(s.readAllowance+s.computeTransferTime(byteCount), s.options.StallTimeout)
+	return byteCount, err
+}
+
+func (s *stream) readUntil(output []byte, deadline time.Time) (int, error) {
+	if moveDeadline(&s.readDeadline, deadline) {
 		if err := s.conn.SetReadDeadline(s.readDeadline); err != nil {
 			return 0, err
 		}
 	}
-	byteCount, err := s.conn.Read(output)
-	s.readAllowance -= time.Since(startTime)
-	if s.isReadRateLimited {
-		s.readAllowance = min(s.readAllowance+s.computeTransferTime(byteCount), s.options.StallTimeout)
-	}
-	return byteCount, err
+	return s.conn.Read(output)
 }
 
 // write sends buffered and then data, with one system call for each maxWriteBytes of data.
