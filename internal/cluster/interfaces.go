@@ -38,7 +38,8 @@ type AllocationRequest struct {
 	PreferredGroups []uint32
 	// AvoidedGroups are used only if no other group is writable.
 	AvoidedGroups []uint32
-	// UseReserve admits groups whose drives are full for clients, for the rewrites that free space.
+	// UseReserve admits groups whose drives are full for clients, for the rewrites that free space and for the
+	// recovery points that must record them.
 	UseReserve bool
 	// RepackWidth, unless zero, admits only groups of that width that satisfy Map.AcceptsRepackedExtents.
 	// Other requests never get a wide group.

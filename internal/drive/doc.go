@@ -11,5 +11,5 @@
 //     reports a shard as absent on behalf of its predecessor.
 //  5. A failed write or sync fails the drive and is never retried. Lack of space does not fail the
 //     drive. Neither ends the process.
-//  6. Client appends stop at a reserve of free space that remains for repair, rewrites and fences.
+//  6. Client appends stop at a reserve of free space that remains for repair, rewrites, recovery extents and fences.
 package drive

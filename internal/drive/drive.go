@@ -146,6 +146,10 @@ func ComputeDefaultReserve(capacityBytes int64, class Class) int64 {
 	return scaleReserve(min(capacityBytes/20, maxDefaultReserveBytes), class)
 }
 
+// ComputeRecoveryExtentReserve returns the space that writes to recovery extents must leave available. It is below
+// compactionReserve, because a compaction frees no space until the change log has its relocations.
+func ComputeRecoveryExtentReserve(compactionReserve int64) int64 { return compactionReserve / 2 }
+
 // scaleReserve converts the reserve of clients to that of class.
 func scaleReserve[T int64 | uint64](reserve T, class Class) T {
 	if class != ClassClient {

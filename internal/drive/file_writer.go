@@ -227,6 +227,9 @@ func (w *fileWriter) growFile(end int64, class Class, preallocate bool) error {
 		return err
 	}
 	reserve := w.drive.computeReserve(volume, class)
+	if cluster.IsRecoveryExtent(w.key.extentID) {
+		reserve = ComputeRecoveryExtentReserve(w.drive.computeReserve(volume, ClassRepack))
+	}
 	spareBytes := volume.AvailableBytes - reserve - (end - w.allocatedSize)
 	if spareBytes < 0 {
 		w.drive.mutex.Lock()
@@ -259,6 +262,9 @@ func (w *fileWriter) openOrCreateFile(class Class) error {
 	volume, err := w.drive.refreshVolume()
 	if err != nil {
 		return err
+	}
+	if cluster.IsRecoveryExtent(w.key.extentID) {
+		class = ClassRepack
 	}
 	if !lacksInodes(volume, class) {
 		return w.openFile(drivefs.ModeCreate)

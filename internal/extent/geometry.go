@@ -51,8 +51,13 @@ func HasSpace(geometry erasure.Geometry, full erasure.SlotSet) bool {
 // It makes no call to control.
 func (h *DriveHealth) SelectGeometry(clusterMap *cluster.Map, driveIDs []uint64) (best erasure.Geometry, bestPenalty int) {
 	unavailable, full := h.AssessGroup(clusterMap, driveIDs)
+	return SelectGeometryForSlots(clusterMap, len(driveIDs), unavailable, full)
+}
+
+// SelectGeometryForSlots is DriveHealth.SelectGeometry for a group of width slots that the caller has assessed.
+func SelectGeometryForSlots(clusterMap *cluster.Map, width int, unavailable, full erasure.SlotSet) (best erasure.Geometry, bestPenalty int) {
 	bestPenalty = UnwritablePenalty
-	for _, geometry := range clusterMap.ListWriteGeometries(len(driveIDs)) {
+	for _, geometry := range clusterMap.ListWriteGeometries(width) {
 		if penalty := ComputePenalty(geometry, unavailable); penalty < bestPenalty && HasSpace(geometry, full) {
 			best, bestPenalty = geometry, penalty
 		}

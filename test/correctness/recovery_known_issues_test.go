@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/node"
@@ -50,17 +51,17 @@ func TestRestoredControlWithoutLaterExtentsReissuesNoBucketID(t *testing.T) {
 }
 
 // deleteWithFailedLog returns a cluster with the key kept, and with a deleted key whose deletion the log lacks.
-func deleteWithFailedLog(t *testing.T) (f *fixture, kept, deleted []string, checkFilesDeleted func() error) {
+func deleteWithFailedLog(t *testing.T) (f *fixture, kept, deleted []string, extentID uint64) {
 	f = newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
 		"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "15s",
 	}})
 	kept = f.putObjects(1, "kept", 1)
 	deleted = f.putObjects(0, "photo", 1)
-	extentID := f.getExtentID(deleted[0])
+	extentID = f.getExtentID(deleted[0])
 	time.Sleep(maxLostWrites)
 	f.failRecoveryExtentWrites()
 	f.deleteKeys(deleted)
-	return f, kept, deleted, func() error { return f.checkFilesDeleted(extentID) }
+	return f, kept, deleted, extentID
 }
 
 func (f *fixture) checkFilesDeleted(extentID uint64) error {
@@ -77,25 +78,25 @@ func (f *fixture) checkFilesDeleted(extentID uint64) error {
 func TestQuarantineLastsUntilTheLogHasTheDeletion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f, _, _, checkFilesDeleted := deleteWithFailedLog(t)
+		f, _, _, extentID := deleteWithFailedLog(t)
 		time.Sleep(time.Minute)
-		if checkFilesDeleted() == nil {
+		if f.checkFilesDeleted(extentID) == nil {
 			t.Fatal("an extent was deleted although the recovery point refers to it")
 		}
 		f.failReads()
-		f.WaitUntil(checkFilesDeleted)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(extentID) })
 	})
 }
 
 // The log lacks a deletion for longer than quarantine_period, so the recovered row refers to a deleted extent.
-// Only a cluster with a full drive deletes that extent.
+// The test deletes its files, as the collector does if control does not hear the node whose log is late.
 func TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f, kept, keys, checkFilesDeleted := deleteWithFailedLog(t)
-		f.setDrivesFull(true)
-		f.WaitUntil(checkFilesDeleted)
+		f, kept, keys, extentID := deleteWithFailedLog(t)
+		time.Sleep(time.Minute)
 		f.Crash(f.ListNodes()...)
+		f.removeShardFiles(extentID, erasure.AllSlots(12))
 		f.failReads()
 		report := f.loseAndRecoverMetadata(f.ListNodes()...)
 		if result := f.readObjects(0, keys); result.ErrorCount > 0 && !report.IsLogIncomplete() {
@@ -330,12 +331,11 @@ func TestHungDriveHidesNoOtherDriveFromARecovery(t *testing.T) {
 
 func TestFullClusterKeepsTheExtentsOfItsRecoveryPoint(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full cluster deleted an extent of its recovery point`})
 	synctest.Test(t, func(t *testing.T) {
-		f, _, _, checkFilesDeleted := deleteWithFailedLog(t)
+		f, _, _, extentID := deleteWithFailedLog(t)
 		f.setDrivesFull(true)
 		time.Sleep(time.Minute)
-		if checkFilesDeleted() == nil {
+		if f.checkFilesDeleted(extentID) == nil {
 			t.Error("the full cluster deleted an extent of its recovery point")
 		}
 	})

@@ -32,12 +32,16 @@ const (
 	repackFillWeight   = 10
 )
 
+// minRecoveryExtentBytes keeps the writers of a cluster without space from allocating extents that stay empty.
+const minRecoveryExtentBytes = 4 * drive.BlockSize
+
 type driveLoad struct {
-	openExtentCount int
-	fill            float64
-	slow            bool
-	spareBytes      float64 // Available beyond the headroom and the reservations.
-	writableBytes   float64 // What the drive accepts from compaction, beyond the reservations.
+	openExtentCount        int
+	fill                   float64
+	slow                   bool
+	spareBytes             float64 // Available beyond the headroom and the reservations.
+	writableBytes          float64 // What the drive accepts from compaction, beyond the reservations.
+	acceptsRecoveryExtents bool
 }
 
 type writableGroup struct {
@@ -47,6 +51,7 @@ type writableGroup struct {
 	isFull                         bool // only the reserve of one of its drives is free
 	openExtentCount                int
 	acceptsIngest, acceptsRepacked bool
+	acceptsRecoveryExtents         bool // if they may use the reserve
 	fill                           float64
 	slotBytes                      float64 // divided by the group's relative size
 	reservedBytes                  uint64  // of the open extents, less those that an inherited reservation has matched
@@ -78,10 +83,12 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	for _, node := range o.Nodes {
 		for _, report := range node.Heartbeat.GetDrives() {
 			available, capacity := float64(report.AvailableBytes), float64(max(1, report.CapacityBytes))
+			compactionReserve := drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack)
 			loads[report.Id] = &driveLoad{
 				slow: report.Slow, fill: 1 - available/capacity,
-				spareBytes:    available - min(headroomFraction*capacity, headroomBytes),
-				writableBytes: available - float64(drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack)),
+				spareBytes:             available - min(headroomFraction*capacity, headroomBytes),
+				writableBytes:          available - float64(compactionReserve),
+				acceptsRecoveryExtents: available >= float64(drive.ComputeRecoveryExtentReserve(compactionReserve)+minRecoveryExtentBytes),
 			}
 		}
 	}
@@ -108,7 +115,9 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 		candidate.isFull = !o.Map.FindFullSlots(group).IsEmpty()
 		candidate.acceptsIngest = IsGroupWritable(o.Map, group)
 		candidate.acceptsRepacked = o.Map.AcceptsRepackedExtents(group)
-		if candidate.acceptsIngest || candidate.acceptsRepacked {
+		exhausted := o.Map.FindFullSlots(group).Subtract(cluster.SelectSlots(group, func(driveID uint64) bool { return loads[driveID].acceptsRecoveryExtents }))
+		candidate.acceptsRecoveryExtents = isWritableWithoutSites(o.Map, group, exhausted)
+		if candidate.acceptsIngest || candidate.acceptsRepacked || candidate.acceptsRecoveryExtents {
 			allocator.groups = append(allocator.groups, candidate)
 		}
 	}
@@ -141,8 +150,13 @@ func countOpenExtents(summary *clusterpb.GroupSummary) int {
 
 // IsGroupWritable reports whether clients' extents can be allocated in group. They omit a site with a full drive.
 func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
+	return isWritableWithoutSites(m, group, m.FindFullSlots(group))
+}
+
+// isWritableWithoutSites reports whether group can take an extent that omits the sites of the slots in full.
+func isWritableWithoutSites(m *cluster.Map, group *clusterpb.Group, full erasure.SlotSet) bool {
 	available := m.FindOnlineSlots(group)
-	for slot := range m.FindFullSlots(group).All() {
+	for slot := range full.All() {
 		available = available.OutsideSite(erasure.SlotSite(slot))
 	}
 	return cluster.AcceptsExtents(group) && !cluster.IsWideGroup(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), available)
@@ -151,7 +165,7 @@ func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
 // admits reports whether request may get an extent in the group.
 func (g *writableGroup) admits(request *controlpb.Allocation) bool {
 	if request.RepackWidth == 0 {
-		return g.acceptsIngest
+		return g.acceptsIngest || request.UseReserve && g.acceptsRecoveryExtents
 	}
 	// An output that fails halfway would fill the reserve until its quarantine ends.
 	slotBytes := g.computeSlotBytes(float64(request.OutputBytes))

@@ -48,17 +48,10 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 
 // computeRecoveryPointAgeMs returns the age of the oldest change that the recovery points lack, if they are late. A
 // quarantine lasts at least that long, because a recovery would undo the deletions and relocations that its proof rests on.
-// It returns zero if a drive is full: the log may then wait for the space that the quarantined extents hold.
 func (l *leader) computeRecoveryPointAgeMs() int64 {
 	lag := l.liveness.findRecoveryLag()
 	if lag <= cluster.MaxRecoveryPointAge {
 		return 0
-	}
-	m := l.getMap()
-	for driveID, drive := range m.Drives {
-		if drive.Full && m.IsDriveOnline(driveID) {
-			return 0
-		}
 	}
 	return (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
 }

@@ -56,6 +56,9 @@ type Location struct {
 // Writer appends messages to extents of one kind. It allocates an extent only when it has a message. It is not
 // safe for concurrent use. The extents of a Writer that is dropped are sealed by recovery once the process ends.
 type Writer struct {
+	// MayUseReserve admits full drives while no placement group is writable without them.
+	MayUseReserve bool
+
 	config WriterConfig
 	kind   cluster.ExtentKind
 	health *extent.DriveHealth
@@ -75,6 +78,7 @@ type openExtent struct {
 	// unavailable holds the slots that were so at openTime, and missing those that lack a stripe.
 	unavailable, missing erasure.SlotSet
 	blockCount           uint32
+	usesReserve          bool
 }
 
 // NewWriter returns a Writer of extents of kind.
@@ -143,17 +147,32 @@ func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
 }
 
 // selectGeometry returns the preferred geometry that group can take now, or zero, and its unavailable slots.
-func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group) (erasure.Geometry, erasure.SlotSet) {
-	geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds)
-	unavailable, _ := w.health.AssessGroup(clusterMap, group.DriveIds)
+// With usesReserve, a drive counts as full only after it has refused an append.
+func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group, usesReserve bool) (erasure.Geometry, erasure.SlotSet) {
+	width := len(group.DriveIds)
+	unavailable, full := w.health.AssessGroup(clusterMap, group.DriveIds)
+	if usesReserve {
+		unavailable, full = w.health.AssessSlots(clusterMap, group.DriveIds, erasure.AllSlots(width))
+	}
+	geometry, _ := extent.SelectGeometryForSlots(clusterMap, width, unavailable, full)
 	return geometry, unavailable
 }
 
 func (w *Writer) openExtent(ctx context.Context) error {
-	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups, OldestDataMs: w.oldestDataMs}
+	err := w.allocateExtent(ctx, false)
+	if w.MayUseReserve && errors.Is(err, cluster.ErrNoWritableGroup) {
+		return w.allocateExtent(ctx, true)
+	}
+	return err
+}
+
+func (w *Writer) allocateExtent(ctx context.Context, usesReserve bool) error {
+	request := cluster.AllocationRequest{
+		WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups, OldestDataMs: w.oldestDataMs, UseReserve: usesReserve,
+	}
 	clusterMap := w.config.Source.Map()
 	for _, group := range clusterMap.Groups {
-		if geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds); geometry == 0 || cluster.IsWideGroup(group) {
+		if geometry, _ := w.selectGeometry(clusterMap, group, usesReserve); geometry == 0 || cluster.IsWideGroup(group) {
 			request.AvoidedGroups = append(request.AvoidedGroups, group.Id)
 		}
 	}
@@ -169,13 +188,12 @@ func (w *Writer) openExtent(ctx context.Context) error {
 	// If a slot was replaced since the allocation, the group's fence rejects the appends.
 	clusterMap = w.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(rows[0].Id)]
-	e := &openExtent{row: rows[0], openTime: time.Now()}
-	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group)
+	e := &openExtent{row: rows[0], openTime: time.Now(), usesReserve: usesReserve}
+	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group, usesReserve)
 	e.missing = e.geometry.Slots().Intersect(e.unavailable)
 	e.appender = extent.Appender{
 		Drives: w.config.Drives, Health: w.health, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
 		Geometry: e.geometry, Shards: extent.LocateShards(clusterMap, e.row.Id), GroupGeneration: e.row.GroupGeneration,
-		// The client class leaves the drive's reserve to the rewrites that free space.
 		Class: drive.ClassClient,
 	}
 	w.current = e
@@ -201,9 +219,9 @@ func (w *Writer) isSealDue(maxAge time.Duration) bool {
 	e := w.current
 	clusterMap := w.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(e.row.Id)]
-	geometry, unavailable := w.selectGeometry(clusterMap, group)
+	geometry, unavailable := w.selectGeometry(clusterMap, group, e.usesReserve)
 	payloadBytes := uint64(e.blockCount) * uint64(e.geometry.DataShards()) * drive.BlockSize
-	return time.Since(e.openTime) >= maxAge ||
+	return time.Since(e.openTime) >= maxAge || e.usesReserve && !w.MayUseReserve ||
 		w.config.IsErasureDue != nil && w.config.IsErasureDue(e.row) ||
 		payloadBytes >= clusterMap.Settings().ExtentMaxBytes ||
 		group.Generation != e.row.GroupGeneration ||

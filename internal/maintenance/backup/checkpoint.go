@@ -95,6 +95,9 @@ func (s *Service) listDueGroups() []uint64 {
 func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
 	isAttempted := map[uint64]bool{}
 	for ctx.Err() == nil {
+		// Quarantines wait for the checkpoints that end a gap. The others leave the reserve to compaction.
+		hasGap := len(s.selectLedGroups((*group).hasGap)) > 0
+		s.rowWriter.MayUseReserve, s.manifestWriter.MayUseReserve = hasGap, hasGap
 		maxAge := s.computeMaxExtentAge()
 		if err := errors.Join(s.rowWriter.SealDueExtents(ctx, maxAge), s.manifestWriter.SealDueExtents(ctx, maxAge)); err != nil {
 			return err

@@ -76,10 +76,12 @@ func NewService(config Config) *Service {
 			Name: "tristore_backup_" + name, Help: help, ConstLabels: prometheus.Labels{"store": config.Schema.Store},
 		})
 	}
+	logWriter := archive.NewWriter(config.WriterConfig, config.Schema.LogKind)
+	logWriter.MayUseReserve = true // Quarantines wait for the log, so a full cluster frees no space without it.
 	return &Service{
 		tracker:         newTracker(config.MaxBufferedBytes, config.Clock.Now),
 		config:          config,
-		logWriter:       archive.NewWriter(config.WriterConfig, config.Schema.LogKind),
+		logWriter:       logWriter,
 		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
 		manifestWriter:  newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
 		startTime:       time.Now(),

@@ -1,0 +1,59 @@
+package correctness
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// fillDrives leaves each drive the space that writes of class must leave available, and spareBytes more.
+func (f *fixture) fillDrives(class drive.Class, spareBytes int64) {
+	const capacityBytes = 1 << 30
+	for _, filesystem := range f.listDrives() {
+		filesystem.SetCapacity(capacityBytes)
+		volume, err := filesystem.Stat(".")
+		requireNoError(f.t, err)
+		filler, err := filesystem.Open("filler", drivefs.ModeCreate)
+		requireNoError(f.t, err)
+		byteCount := volume.AvailableBytes - drive.ComputeDefaultReserve(capacityBytes, class) - spareBytes
+		requireNoError(f.t, errors.Join(filler.Allocate(0, byteCount), filler.Sync(), filler.Close(), filesystem.SyncDirectory(".")))
+	}
+}
+
+// The drives have less space than a compaction may leave. The second deletion follows a recovery, whose groups need checkpoints.
+func TestFullClusterArchivesDeletionsAndFreesTheirSpace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{
+			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "15s",
+		}})
+		first, second := f.putObjects(0, "first", 1), f.putObjects(1, "second", 1)
+		firstExtentID, secondExtentID := f.getExtentID(first[0]), f.getExtentID(second[0])
+		time.Sleep(maxLostWrites)
+		f.fillDrives(drive.ClassRepack, -1<<20)
+		time.Sleep(2 * maxLostWrites)
+		if status := f.sendRequest(0, http.MethodPut, "refused", "content").status; status != http.StatusServiceUnavailable {
+			t.Fatalf("a PUT to the full cluster gave status %d, expected 503", status)
+		}
+		f.deleteKeys(first)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(firstExtentID) })
+
+		f.Crash(f.ListNodes()...)
+		if report := f.loseAndRecoverMetadata(f.ListNodes()...); report.IsLogIncomplete() {
+			t.Fatalf("the report of the recovery is %+v, expected a complete log", report)
+		}
+		f.requireKeys(0, second, first)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.ReleaseHold(t.Context())
+		requireNoError(t, err)
+		f.deleteKeys(second)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(secondExtentID) })
+	})
+}
