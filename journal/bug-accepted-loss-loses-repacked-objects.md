@@ -21,12 +21,19 @@ A tester of the first attempt found two holes. It missed merged records, which m
 a run of locators. An ambiguous match is skipped. It also took an extent for intact if one stale file remained while a site was down: copies are now searched for such
 undecided extents too, and a warning remains if keys still refer to them.
 
-A record that 0.3.0 has merged has a random seed, and is used only if it is the whole current object. Matching by length alone could return wrong bytes under valid checksums. Those keys are listed.
+A record that 0.3.0 has merged has a random seed, and matching by length alone could return wrong bytes under valid checksums. The recovery therefore reads up to 24 orders
+of the records with the right lengths, beginning with that of their extents, and takes one that matches the ETag. That covers all orders of the four merged records of 16 MiB, and parts that were stored in sequence.
+
+It remains open for parts that were stored in another order. A completed object keeps neither the IDs nor the ETags of its parts, so n parts of equal size have n! orders, and only the
+digest of a whole order can be checked. Their optional checksums could place them, which was not tried. Those keys are listed.
+
+If a record has several copies, they are read first. The repacker abandons an output that it cannot read back, and the recovery could choose that one.
 
 ## Test
 
-`TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`. `TestCopiesMatchARecordThatRelease030Merged` is expected to fail.
+`TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`. `TestCopiesMatchARecordThatRelease030Merged`, `TestMergedRecordWithOtherBytesMovesNoLocator` and `TestRelocationAvoidsAnUnreadableOutput`.
+`TestCopiesMatchConcurrentPartsThatRelease030Merged` is expected to fail.
 
 ## Cost
 
-Only with dangling entries: the record tables of all later extents are read, and the index is audited twice.
+Only with dangling entries: the record tables of all later extents are read, and the index is audited twice. A version that its seeds do not place is read up to 24 times, or once if it exceeds 256 MiB.

@@ -23,4 +23,4 @@ and either two seeds match or the key has at most 4,096 pairs of versions and re
 
 ## Cost
 
-A multipart object with a single dangling record, in a key with thousands of records, is listed and not repaired.
+A multipart object with a single dangling record, in a key with thousands of records, is read and compared with its ETag.

@@ -22,4 +22,4 @@ Such a record is read, and counts only if its bytes match the ETag.
 
 ## Cost
 
-The recovery reads each repacked object of one record whose row it moves.
+The recovery reads each repacked object whose seeds do not identify its copy.

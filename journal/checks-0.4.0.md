@@ -27,7 +27,7 @@ These were seen once or only read, and have no test.
 - `scrub --wait` skips quarantined extents, and their damage hints are dropped, although `undelete` needs them.
 - Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, a seal that ends before a lost tail relies on repair to notice it.
 - The commit of a slow upload ignores new damage in a slot that another stripe has skipped, and may be refused after another node has sealed its extent in an outage.
-- A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A recovery might relocate rows to an abandoned output of the repacker.
+- A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release.
 - `site-lost` is refused until `recover --release`, with a misleading reason. `undelete --dry-run` lists null versions that the real run omits. `attest --accept-data-loss` writes no list of unindexed uploads.
 - A snapshot might bring unarchived deleted rows to a spare that was already purged.
 - Under a stress of one key, five reads had another `Last-Modified` than the result of their copy.

@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // Site 0 is silent, and two drives were offline during the deletion.
@@ -48,25 +47,6 @@ func TestCopiesMatchOnlyUnambiguousRuns(t *testing.T) {
 	})
 	if len(relocations) != 1 || len(relocations[0].OldLocators) != 3 || relocations[0].OldLocators[0] != locators[1] {
 		t.Errorf("the relocations are %v, expected one of the locators 1 to 3", relocations)
-	}
-}
-
-// Release 0.3.0 has merged the first four records of an object of 5 MiB under a random seed, and copied the fifth.
-func TestCopiesMatchARecordThatRelease030Merged(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the relocations replace 1 of 5 locators`})
-	var locators []*clusterpb.Locator
-	for _, seed := range []uint32{1, 10, 100, 1000, 10_000} {
-		locators = append(locators, &clusterpb.Locator{ChecksumSeed: seed, Length: 1 << 20})
-	}
-	var replacedCount int
-	for _, relocation := range matchCopies(locators, []format.RecordEntry{
-		{Locator: &clusterpb.Locator{ChecksumSeed: 0x9e3779b9, Length: 4 << 20}},
-		{Locator: locators[4].CloneVT()},
-	}) {
-		replacedCount += len(relocation.OldLocators)
-	}
-	if replacedCount != len(locators) {
-		t.Errorf("the relocations replace %d of %d locators, expected all", replacedCount, len(locators))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"math"
@@ -96,21 +95,15 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 	if err != nil {
 		return err
 	}
-	relocations := matchVersions(versions, references[0].Locators, records, isDangling)
-	row, err := c.index.Get(ctx, key)
-	if err != nil && !errors.Is(err, index.ErrNotFound) && !errors.Is(err, index.ErrBucketDeleted) {
-		return err
-	}
-	for _, record := range records { // Release 0.3.0 gives a merged record a random seed, so only a whole object is recognized.
-		if err != nil || row.VersionId != record.VersionID || row.Size != uint64(record.Locator.Length) {
-			continue
-		}
-		data, readErr := extentReader.Read(ctx, record.Locator, 0, int(record.Locator.Length))
-		if readErr == nil && matchesETag(row, data.Bytes) { // Otherwise the key remains dangling, and is reported.
-			relocations = append(relocations, &indexpb.Relocation{OldLocators: row.Locators, NewLocator: record.Locator})
+	readRecord := func(locator *clusterpb.Locator, visit func([]byte)) bool {
+		data, err := extentReader.Read(ctx, locator, 0, int(locator.Length))
+		if err == nil { // Otherwise the key may remain dangling, and is then reported.
+			visit(data.Bytes)
 		}
 		data.Release()
+		return err == nil
 	}
+	relocations := planRelocations(versions, references[0].Locators, records, isDangling, readRecord)
 	relocations = slices.DeleteFunc(relocations, func(relocation *indexpb.Relocation) bool {
 		return !slices.ContainsFunc(relocation.OldLocators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] })
 	})
@@ -143,13 +136,53 @@ func (c *Client) listVersions(ctx context.Context, key index.Key) (rows []*index
 	return rows, nil
 }
 
-// matchesETag reports whether content is the object of row. A version ID does not prove that, because all attempts of a copy share one.
-func matchesETag(row *indexpb.Object, content []byte) bool {
-	digest := md5.Sum(content)
-	if row.PartCount == 1 {
-		digest = md5.Sum(digest[:])
+// planRelocations is matchVersions, and matchByETag for each of versions that keeps a dangling locator after that.
+func planRelocations(
+	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool, readRecord recordReader,
+) (relocations []*indexpb.Relocation) {
+	records = removeUnreadableDuplicates(records, readRecord)
+	slices.SortStableFunc(records, func(a, b format.RecordEntry) int {
+		return cmp.Compare(cluster.GetExtentSequence(a.Locator.ExtentId), cluster.GetExtentSequence(b.Locator.ExtentId))
+	})
+	seedMatches := matchVersions(versions, allLocators, records, isDangling)
+	isMatched := map[*clusterpb.Locator]bool{}
+	for _, match := range seedMatches {
+		for _, locator := range match.OldLocators {
+			isMatched[locator] = true
+		}
 	}
-	return bytes.Equal(digest[:], row.Etag)
+	recordsByVersion := groupByVersion(records)
+	for _, version := range versions {
+		if !slices.ContainsFunc(version.Locators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] && !isMatched[locator] }) {
+			continue
+		}
+		candidates := records
+		if version.PartCount == 0 {
+			candidates = recordsByVersion[version.VersionId]
+		}
+		relocations = append(relocations, matchByETag(version, candidates, isDangling, readRecord)...)
+	}
+	return append(relocations, seedMatches...)
+}
+
+// removeUnreadableDuplicates reads the records that have several copies. The repacker abandons an output that it cannot read
+// back, and writes another.
+func removeUnreadableDuplicates(records []format.RecordEntry, readRecord recordReader) []format.RecordEntry {
+	copyCounts := map[recordSignature]int{}
+	for _, record := range records {
+		copyCounts[getSignature(record.Locator)]++
+	}
+	return slices.DeleteFunc(records, func(record format.RecordEntry) bool {
+		return copyCounts[getSignature(record.Locator)] > 1 && !readRecord(record.Locator, func([]byte) {})
+	})
+}
+
+func groupByVersion(records []format.RecordEntry) map[uint64][]format.RecordEntry {
+	recordsByVersion := map[uint64][]format.RecordEntry{}
+	for _, record := range records {
+		recordsByVersion[record.VersionID] = append(recordsByVersion[record.VersionID], record)
+	}
+	return recordsByVersion
 }
 
 // maxUnverifiedPairs keeps the probability that one seed of a key matches by chance below one in a million.
@@ -161,10 +194,7 @@ const maxUnverifiedPairs = 1 << 12
 func matchVersions(
 	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool,
 ) (relocations []*indexpb.Relocation) {
-	recordsByVersion := map[uint64][]format.RecordEntry{}
-	for _, record := range records {
-		recordsByVersion[record.VersionID] = append(recordsByVersion[record.VersionID], record)
-	}
+	recordsByVersion := groupByVersion(records)
 	type position struct {
 		extentID            uint64
 		stripeBlock, offset uint32
@@ -211,12 +241,16 @@ func matchVersions(
 // recordSignature is the sum of the checksum seeds and of the lengths of consecutive records. Repacking preserves it.
 type recordSignature struct{ seed, length uint32 }
 
+func getSignature(locator *clusterpb.Locator) recordSignature {
+	return recordSignature{locator.ChecksumSeed, locator.Length}
+}
+
 // matchCopies returns a relocation, longest first, for each of records that is a copy of consecutive locators. Seeds have only
 // 32 bits, so it skips a signature that several runs of locators, or records of several versions, share.
 func matchCopies(locators []*clusterpb.Locator, records []format.RecordEntry) (relocations []*indexpb.Relocation) {
 	copies := map[recordSignature][]format.RecordEntry{}
 	for _, record := range records {
-		signature := recordSignature{record.Locator.ChecksumSeed, record.Locator.Length}
+		signature := getSignature(record.Locator)
 		copies[signature] = append(copies[signature], record)
 	}
 	runs := map[recordSignature][][]*clusterpb.Locator{}

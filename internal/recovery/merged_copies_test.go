@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/md5"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/test/knownissue"
+)
+
+const mebibyte = 1 << 20
+
+// repackedVersion is a version with records of 1 MiB in the deleted extent 1, and their copies as release 0.3.0 has merged them.
+type repackedVersion struct {
+	version  *indexpb.Object
+	content  []byte
+	records  []format.RecordEntry
+	contents map[*clusterpb.Locator][]byte
+}
+
+// newRepackedVersion takes sizes in MiB. A single size gives an object without parts.
+func newRepackedVersion(partSizes ...int) *repackedVersion {
+	v := &repackedVersion{version: &indexpb.Object{VersionId: 100}, contents: map[*clusterpb.Locator][]byte{}}
+	random := rand.NewChaCha8([32]byte{})
+	var versionIDs []uint64
+	for partIndex, size := range partSizes {
+		part := make([]byte, size*mebibyte)
+		_, _ = random.Read(part) // It cannot fail.
+		digest := md5.Sum(part)
+		v.content, v.version.Etag = append(v.content, part...), append(v.version.Etag, digest[:]...)
+		v.version.Parts = append(v.version.Parts, &indexpb.ObjectPart{Size: uint64(len(part))})
+		versionIDs = append(versionIDs, slices.Repeat([]uint64{100 + uint64(partIndex)}, size)...)
+	}
+	v.version.Size = uint64(len(v.content))
+	if digest := md5.Sum(v.version.Etag); len(partSizes) > 1 {
+		v.version.VersionId, v.version.PartCount, v.version.Etag = 1, uint32(len(partSizes)), digest[:]
+	} else {
+		v.version.Parts = nil
+	}
+	for position := range versionIDs {
+		v.version.Locators = append(v.version.Locators, &clusterpb.Locator{ExtentId: 1, StripeBlock: uint32(position), ChecksumSeed: uint32(random.Uint64()), Length: mebibyte})
+	}
+	for start := 0; start < len(versionIDs); start += 4 {
+		data := v.content[start*mebibyte : min(start+4, len(versionIDs))*mebibyte]
+		locator := &clusterpb.Locator{ExtentId: 3, ChecksumSeed: uint32(random.Uint64()), Length: uint32(len(data))}
+		if len(data) == mebibyte {
+			locator.ChecksumSeed = v.version.Locators[start].ChecksumSeed
+		}
+		v.records = append(v.records, format.RecordEntry{Owner: format.Owner{VersionID: versionIDs[start]}, Locator: locator})
+		v.contents[locator] = data
+	}
+	return v
+}
+
+// applyRelocations returns the bytes of the version after its relocations, and the number of locators that stay dangling.
+func (v *repackedVersion) applyRelocations() (content []byte, danglingCount int) {
+	readRecord := func(locator *clusterpb.Locator, visit func([]byte)) bool {
+		visit(v.contents[locator])
+		return v.contents[locator] != nil
+	}
+	locators := slices.Clone(v.version.Locators)
+	for _, relocation := range planRelocations([]*indexpb.Object{v.version}, v.version.Locators, v.records, map[uint64]bool{1: true}, readRecord) {
+		if start := slices.Index(locators, relocation.OldLocators[0]); start >= 0 {
+			locators = slices.Replace(locators, start, start+len(relocation.OldLocators), relocation.NewLocator)
+		}
+	}
+	for _, locator := range locators {
+		content = append(content, v.contents[locator]...)
+		if locator.ExtentId == 1 {
+			danglingCount++
+		}
+	}
+	return content, danglingCount
+}
+
+func (v *repackedVersion) requireRepaired(t *testing.T) {
+	t.Helper()
+	if content, danglingCount := v.applyRelocations(); !bytes.Equal(content, v.content) {
+		t.Errorf("the relocations leave %d of %d locators dangling, and do not restore the bytes", danglingCount, len(v.version.Locators))
+	}
+}
+
+func TestCopiesMatchARecordThatRelease030Merged(t *testing.T) {
+	for _, partSizes := range [][]int{{4}, {5}, {11}, {16}, {5, 5, 1}, {8, 8, 8}} {
+		newRepackedVersion(partSizes...).requireRepaired(t)
+		reversed := newRepackedVersion(partSizes...)
+		slices.Reverse(reversed.records)
+		if len(reversed.records) <= 4 {
+			reversed.requireRepaired(t)
+		}
+	}
+}
+
+func TestMergedRecordWithOtherBytesMovesNoLocator(t *testing.T) {
+	v := newRepackedVersion(8)
+	v.contents[v.records[1].Locator] = make([]byte, 4*mebibyte)
+	if _, danglingCount := v.applyRelocations(); danglingCount != len(v.version.Locators) {
+		t.Errorf("the relocations leave %d of %d locators dangling, expected all", danglingCount, len(v.version.Locators))
+	}
+}
+
+// Only the ETag of the whole object tells the order of the parts, and eight parts have 40,320 orders.
+func TestCopiesMatchConcurrentPartsThatRelease030Merged(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the relocations leave 40 of 40 locators dangling`})
+	v := newRepackedVersion(slices.Repeat([]int{5}, 8)...)
+	slices.Reverse(v.records)
+	v.requireRepaired(t)
+}
+
+func TestRelocationAvoidsAnUnreadableOutput(t *testing.T) {
+	for _, abandonedExtentID := range []uint64{2, 4} {
+		v := newRepackedVersion(1)
+		abandoned := format.RecordEntry{Owner: v.records[0].Owner, Locator: v.records[0].Locator.CloneVT()}
+		abandoned.Locator.ExtentId = abandonedExtentID
+		v.records = slices.Insert(v.records, 0, abandoned)
+		v.requireRepaired(t)
+	}
+}
