@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"slices"
 
@@ -17,18 +18,21 @@ const (
 	maxSearchSteps    = 1 << 20
 )
 
+// unknownVersionID is that of the records that the collector has moved out of an undecodable extent.
+const unknownVersionID = 0
+
 // recordReader passes the bytes of a record to visit, and reports false if it is unreadable. The bytes are valid during the call.
 type recordReader func(locator *clusterpb.Locator, visit func([]byte)) bool
 
-// orderSearch finds the copies of a version whose seeds do not identify them, because release 0.3.0 gives a merged
-// record a random seed. It tries the orders of the records that have the right lengths, until one matches the ETag.
+// orderSearch finds the copies of a version that have unknownVersionID, or the random seed that release 0.3.0 gives a merged
+// record. It tries the orders of the records that have the right lengths, until one matches the ETag.
 type orderSearch struct {
 	version    *indexpb.Object
 	isDangling map[uint64]bool
 	readRecord recordReader
 	// partIndexes has the part in which each locator of version starts.
 	partIndexes []int
-	// partVersionIDs has, by part index, the version ID of its records where that is known.
+	// partVersionIDs has, by part index, the version ID of its records, or unknownVersionID.
 	partVersionIDs map[int]uint64
 	// seedMatches has the copies that their seeds identify, by their first old locator.
 	seedMatches map[*clusterpb.Locator]*indexpb.Relocation
@@ -62,7 +66,7 @@ func matchByETag(version *indexpb.Object, records []format.RecordEntry, isDangli
 		}
 	}
 	for position, locator := range version.Locators {
-		if match := s.seedMatches[locator]; match != nil {
+		if match := s.seedMatches[locator]; match != nil && versionIDs[match.NewLocator] != unknownVersionID {
 			s.partVersionIDs[s.partIndexes[position]] = versionIDs[match.NewLocator]
 		}
 	}
@@ -129,17 +133,16 @@ func (s *orderSearch) isExhausted() bool {
 // tryRecord is tryRelocation of count locators to record. A merged record has the version ID of its first source.
 func (s *orderSearch) tryRecord(start, count int, record format.RecordEntry) bool {
 	partIndex := s.partIndexes[start]
-	versionID, isKnown := s.partVersionIDs[partIndex]
+	versionID := s.partVersionIDs[partIndex]
+	isOfOtherPart := versionID != unknownVersionID && record.VersionID != unknownVersionID && versionID != record.VersionID
 	// The copy of a single record keeps its seed, but another attempt of a CopyObject can have the same bytes.
-	if s.isUsed[record.Locator] || isKnown && versionID != record.VersionID || count == 1 && record.VersionID != s.version.VersionId {
+	isOtherRecord := count == 1 && record.Locator.ChecksumSeed != s.version.Locators[start].ChecksumSeed && record.VersionID != s.version.VersionId
+	if s.isUsed[record.Locator] || isOfOtherPart || isOtherRecord {
 		return false
 	}
-	s.isUsed[record.Locator], s.partVersionIDs[partIndex] = true, record.VersionID
+	s.isUsed[record.Locator], s.partVersionIDs[partIndex] = true, cmp.Or(versionID, record.VersionID)
 	isMatch := s.tryRelocation(start, &indexpb.Relocation{OldLocators: s.version.Locators[start : start+count], NewLocator: record.Locator})
-	delete(s.isUsed, record.Locator)
-	if !isKnown {
-		delete(s.partVersionIDs, partIndex)
-	}
+	s.isUsed[record.Locator], s.partVersionIDs[partIndex] = false, versionID
 	return isMatch
 }
 

@@ -121,3 +121,16 @@ func TestRelocationAvoidsAnUnreadableOutput(t *testing.T) {
 		v.requireRepaired(t)
 	}
 }
+
+// The collector moves the records of an undecodable extent without their version IDs.
+func TestCopiesMatchRecordsWithoutAVersionID(t *testing.T) {
+	for _, partSizes := range [][]int{{1}, {5}, {9}, {5, 5}} {
+		for _, firstIndex := range []int{0, 1} {
+			v := newRepackedVersion(partSizes...)
+			for index := firstIndex; index < len(v.records); index++ {
+				v.records[index].VersionID = 0
+			}
+			v.requireRepaired(t)
+		}
+	}
+}

@@ -95,6 +95,9 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 	if err != nil {
 		return err
 	}
+	if err := c.loadParts(ctx, key, versions, isDangling); err != nil {
+		return err
+	}
 	readRecord := func(locator *clusterpb.Locator, visit func([]byte)) bool {
 		data, err := extentReader.Read(ctx, locator, 0, int(locator.Length))
 		if err == nil { // Otherwise the key may remain dangling, and is then reported.
@@ -136,6 +139,26 @@ func (c *Client) listVersions(ctx context.Context, key index.Key) (rows []*index
 	return rows, nil
 }
 
+// loadParts sets the parts, which a listing omits, of those of versions that have several, and a locator in isDangling.
+func (c *Client) loadParts(ctx context.Context, key index.Key, versions []*indexpb.Object, isDangling map[uint64]bool) error {
+	var reads errgroup.Group
+	reads.SetLimit(concurrentRowReads)
+	for _, version := range versions {
+		if version.PartCount < 2 || !slices.ContainsFunc(version.Locators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] }) {
+			continue
+		}
+		reads.Go(func() error {
+			row, err := c.index.GetVersion(ctx, key, version.Selector())
+			version.Parts = row.GetParts()
+			if errors.Is(err, index.ErrNotFound) || errors.Is(err, index.ErrBucketDeleted) {
+				return nil
+			}
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
 // planRelocations is matchVersions, and matchByETag for each of versions that keeps a dangling locator after that.
 func planRelocations(
 	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool, readRecord recordReader,
@@ -158,7 +181,7 @@ func planRelocations(
 		}
 		candidates := records
 		if version.PartCount == 0 {
-			candidates = recordsByVersion[version.VersionId]
+			candidates = slices.Concat(recordsByVersion[version.VersionId], recordsByVersion[unknownVersionID])
 		}
 		relocations = append(relocations, matchByETag(version, candidates, isDangling, readRecord)...)
 	}
