@@ -257,7 +257,7 @@ func newScrubCommand(flags *adminFlags) *cobra.Command {
 			}
 		},
 		print: printProgress,
-	}.attach(flags, &cobra.Command{Use: "scrub", Short: "Scrub every sealed extent now, at up to scrub_bytes_per_second"})
+	}.attach(flags, &cobra.Command{Use: "scrub", Short: "Scrub every sealed or quarantined extent now, at up to scrub_bytes_per_second"})
 	command.Flags().BoolVar(&shouldWait, "wait", false, "return when the pass is complete")
 	return command
 }

@@ -15,7 +15,10 @@ func FindVerifiedMs(row *clusterpb.Extent) int64 {
 
 // IsScrubbable reports whether the scrubber verifies the extent of row.
 func (m *Map) IsScrubbable(row *clusterpb.Extent) bool {
-	return IsSealedData(row) && (!row.HasProvisionalSeal || m.Supports(release.Release040))
+	if m.Supports(release.Release040) {
+		return IsCopiedByMoves(row)
+	}
+	return IsSealedData(row) && !row.HasProvisionalSeal
 }
 
 // ComputeScrubDueAgeMs returns the age at which an extent is due. The rest of scrub_period is for waiting and for the reads.

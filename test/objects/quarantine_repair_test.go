@@ -5,27 +5,78 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
 )
+
+// quarantineObject writes and deletes key, and returns its locator once the extent is quarantined.
+func (f *fixture) quarantineObject(key string) *clusterpb.Locator {
+	f.putObject(key, generateBytes(1, 100_000))
+	locator := f.getFirstLocator(key)
+	f.deleteObject(key)
+	f.WaitUntil(func() error {
+		row, err := f.Node(0).Control.GetExtent(f.t.Context(), locator.ExtentId)
+		if err == nil && row.State != clusterpb.Extent_QUARANTINED {
+			return fmt.Errorf("the state is %v, expected QUARANTINED", row.State)
+		}
+		return err
+	})
+	return locator
+}
+
+func (f *fixture) waitForValidShard(shard drive.Shard, blockCount uint32) {
+	f.WaitUntil(func() error {
+		states, err := f.Node(0).Drives.Verify(f.t.Context(), drive.ClassClient, shard, 0, blockCount)
+		return errors.Join(err, states.Err(0))
+	})
+}
 
 func TestQuarantinedExtentIsRebuilt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		f.putObject("key", generateBytes(1, 100_000))
-		locator, member := f.getFirstLocator("key"), f.Node(0)
-		f.deleteObject("key")
-		f.WaitUntil(func() error {
-			row, err := member.Control.GetExtent(t.Context(), locator.ExtentId)
-			if err == nil && row.State != clusterpb.Extent_QUARANTINED {
-				return fmt.Errorf("the state is %v, expected QUARANTINED", row.State)
-			}
-			return err
-		})
+		locator, member := f.quarantineObject("key"), f.Node(0)
 		shard := drive.LocateShard(member.Control.Map(), locator.ExtentId, 1)
 		requireError(t, member.Drives.Delete(t.Context(), shard), nil)
-		f.WaitUntil(func() error {
-			states, err := member.Drives.Verify(t.Context(), drive.ClassClient, shard, 0, locator.UnitBlockCount)
-			return errors.Join(err, states.Err(0))
-		})
+		f.waitForValidShard(shard, locator.UnitBlockCount)
 	}, "quarantine_period=1h", "scrub_period=20s")
+}
+
+// The inventory does not find a flipped bit. Only a scrub or the hint of a reader does.
+func TestDamagedBlockOfAQuarantinedExtentIsRepaired(t *testing.T) {
+	for _, finder := range []string{"requested scrub", "periodic scrub", "hint"} {
+		t.Run(finder, func(t *testing.T) {
+			scrubPeriod := "scrub_period=1h"
+			if finder == "periodic scrub" {
+				scrubPeriod = "scrub_period=20s"
+			}
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				locator, member := f.quarantineObject("key"), f.Node(0)
+				shard := drive.LocateShard(member.Control.Map(), locator.ExtentId, 1)
+				requireError(t, f.findFilesystem(shard).FlipBit(drive.ShardFilePath(shard.ExtentID, shard.Slot), 100), nil)
+				switch finder {
+				case "hint":
+					member.Control.ReportDamage(shard.ExtentID, erasure.SlotSetOf(shard.Slot))
+				case "requested scrub":
+					f.scrubAndWait()
+					if row, err := member.Control.GetExtent(t.Context(), shard.ExtentID); row.GetScrubbedMs() == 0 {
+						t.Fatalf("after the scrub, the extent is {%v} with error %v, expected a scrubbed_ms", row, err)
+					}
+				}
+				f.waitForValidShard(shard, locator.UnitBlockCount)
+			}, "quarantine_period=1h", scrubPeriod)
+		})
+	}
+}
+
+func (f *fixture) scrubAndWait() {
+	_, err := adminapi.StartScrub.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+	requireError(f.t, err, nil)
+	f.WaitUntil(func() error {
+		status, err := adminapi.GetStatus.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+		if err == nil && status.Scrub.RequestPending {
+			return errors.New("the scrub is pending")
+		}
+		return err
+	})
 }

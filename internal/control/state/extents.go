@@ -147,9 +147,9 @@ func rejectAbsentExtent(extentID uint64) *controlpb.Result {
 }
 
 func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
-	modifyExtent := func(extentID uint64, modify func(*clusterpb.Extent)) error {
+	modifyExtent := func(extentID uint64, isDamage bool, modify func(*clusterpb.Extent)) error {
 		previous, err := ReadExtent(writer, extentID)
-		if previous == nil || previous.State == clusterpb.Extent_QUARANTINED {
+		if previous == nil || previous.State == clusterpb.Extent_QUARANTINED && (!isDamage || !m.workingMap.IsScrubbable(previous)) {
 			return err
 		}
 		next := previous.CloneVT()
@@ -160,12 +160,12 @@ func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
 		return m.storeExtent(writer, previous, next)
 	}
 	for _, garbage := range hints.Garbage {
-		if err := modifyExtent(garbage.ExtentId, func(row *clusterpb.Extent) { row.GarbageBytes += garbage.Bytes }); err != nil {
+		if err := modifyExtent(garbage.ExtentId, false, func(row *clusterpb.Extent) { row.GarbageBytes += garbage.Bytes }); err != nil {
 			return err
 		}
 	}
 	for _, damage := range hints.Damage {
-		err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) {
+		err := modifyExtent(damage.ExtentId, true, func(row *clusterpb.Extent) {
 			row.InvalidateSlots(damage.Slots())
 			m.workingMap.AddDamageReports(row, damage.Slots())
 		})

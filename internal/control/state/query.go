@@ -162,7 +162,9 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		}
 		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
-		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-l.Map.ComputeScrubDueAgeMs(), header.ScrubRequestedMs), openIndex: 0}
+		dueMs := max(l.NowMs-l.Map.ComputeScrubDueAgeMs(), header.ScrubRequestedMs)
+		// scrubIndex omits the quarantined extents. Their quarantine counts as a scrub, so that this normally reads none of them.
+		maxRanks = map[workIndex]int64{scrubIndex: dueMs, quarantineIndex: dueMs, openIndex: 0}
 		isSelected = func(row *clusterpb.Extent) bool { return l.Map.IsScrubDue(row, l.NowMs) }
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
@@ -270,7 +272,7 @@ func buildWorkSpan(index workIndex, groupID uint32, maxRank int64) replication.S
 }
 
 // FindOldestScrub returns the earliest time since which a scrubbable extent has not been scrubbed, or
-// zero if there is no such extent.
+// zero if there is no such extent. Quarantined extents count only while a requested scrub waits for nothing else.
 func (l Lister) FindOldestScrub() (int64, error) {
 	var oldestMs int64
 	for groupID := range l.Map.Groups {
@@ -284,10 +286,23 @@ func (l Lister) FindOldestScrub() (int64, error) {
 			return 0, fmt.Errorf("scan the scrub index of group %d: %w", groupID, err)
 		}
 	}
-	err := l.visitOpenExtents(l.Map.IsScrubbable, func(row *clusterpb.Extent) {
+	addExtent := func(row *clusterpb.Extent) {
 		if verifiedMs := cluster.FindVerifiedMs(row); verifiedMs != 0 && (oldestMs == 0 || verifiedMs < oldestMs) {
 			oldestMs = verifiedMs
 		}
-	})
+	}
+	err := l.visitOpenExtents(l.Map.IsScrubbable, addExtent)
+	requestedMs := l.Map.Header.ScrubRequestedMs
+	for groupID := range l.Map.Groups {
+		if err != nil || requestedMs == 0 || oldestMs != 0 && oldestMs <= requestedMs {
+			break
+		}
+		err = l.visitIndexed(groupID, map[workIndex]int64{quarantineIndex: requestedMs}, 0, nil, func(row *clusterpb.Extent) error {
+			if l.Map.IsScrubbable(row) && cluster.FindVerifiedMs(row) <= requestedMs {
+				addExtent(row)
+			}
+			return nil
+		})
+	}
 	return oldestMs, err
 }

@@ -127,7 +127,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	defer cancel()
 	// A later seal has surveyed every block, and may have trimmed those that were found absent.
 	hasSameSeal := func(current *clusterpb.Extent) bool {
-		return cluster.IsSealedData(current) && current.BlockCount == row.BlockCount
+		return clusterMap.IsScrubbable(current) && current.BlockCount == row.BlockCount
 	}
 	newlyDamaged := result.damaged.Intersect(complete)
 	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
