@@ -17,10 +17,13 @@ An extent's erasure time was its allocation, although it received changes that h
 From cluster version 5, the allocation carries the time of the oldest change, or of the checkpoint's start. If the extent is then already due, control raises the
 version of its group, which voids earlier reports on that group, and the writer seals it at once. An index store counts as erased only once its stored changes are archived.
 
+That left a hole: a spare was purged at once, and then received the unarchived changes with the snapshot of a range. No store is now purged for a request until
+every leader that answers has archived the changes before it.
+
 ## Test
 
-`TestRequestedErasureCoversUnarchivedChanges`.
+`TestRequestedErasureCoversUnarchivedChanges` and `TestRequestedErasureCoversUnarchivedChangesInASnapshot`.
 
 ## Cost
 
-A log that is late by more than about 4 s costs the erasure a second round of checkpoints.
+A log that is late by more than about 4 s costs the erasure a second round of checkpoints, and can cost it a `collection_interval`.

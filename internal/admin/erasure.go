@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/admin/adminpb"
@@ -81,7 +82,7 @@ func reversesRemoval(previous *cluster.Map, nodes map[uint32]*clusterpb.Node, dr
 }
 
 // ReadCommitIndexes implements purge.Surveyor.
-func (s *Service) ReadCommitIndexes(ctx context.Context) map[uint64]uint64 {
+func (s *Service) ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration) {
 	nodes := s.Control.Map().ListNodesInService((*clusterpb.Roles).GetIndex)
 	request := &replicationpb.ReportRequest{Spans: []*replicationpb.GroupSpan{{}}}
 	var reports []*replicationpb.StoreReport
@@ -90,9 +91,10 @@ func (s *Service) ReadCommitIndexes(ctx context.Context) map[uint64]uint64 {
 	}) {
 		if result.err == nil {
 			reports = append(reports, result.response.Report)
+			recoveryLag = max(recoveryLag, cluster.Duration(result.response.LeaderRecoveryLagMs))
 		}
 	}
-	return health.CollectCommitIndexes(reports)
+	return health.CollectCommitIndexes(reports), recoveryLag
 }
 
 // CheckIndexQuorums implements purge.Surveyor.

@@ -8,32 +8,35 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/node"
 )
+
+func (f *fixture) setDrivesFull(isFull bool) {
+	for nodeIndex, member := range f.Config.Nodes {
+		faults := node.Faults{Drives: map[string]node.DriveFault{}}
+		for _, path := range member.Drives {
+			faults.Drives[path] = node.DriveFault{IsFull: isFull}
+		}
+		requireError(f.t, f.Node(nodeIndex).SetFaults(faults), nil)
+	}
+}
 
 // Full drives keep the object's changes in the stores until long after the start of the erasure.
 func TestRequestedErasureCoversUnarchivedChanges(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		setDrivesFull := func(isFull bool) {
-			for nodeIndex, member := range f.Config.Nodes {
-				faults := node.Faults{Drives: map[string]node.DriveFault{}}
-				for _, path := range member.Drives {
-					faults.Drives[path] = node.DriveFault{IsFull: isFull}
-				}
-				requireError(t, f.Node(nodeIndex).SetFaults(faults), nil)
-			}
-		}
 		time.Sleep(10 * time.Second)
 		keptContent := f.putErasedAndKeptObjects()
 		f.Kill(f.ListNodes()...) // The log then needs a new extent.
 		f.Start(f.ListNodes()...)
-		setDrivesFull(true)
+		f.setDrivesFull(true)
 		time.Sleep(10 * time.Second)
 		f.deleteObject(erasedKey)
 		f.startErasure()
 		time.Sleep(20 * time.Second)
 		f.requireRemainingKinds("index_store")
-		setDrivesFull(false)
+		f.setDrivesFull(false)
 		f.waitForErasure()
 		f.requireErased(keptContent)
 	}, "audit_period=720h")
@@ -52,5 +55,30 @@ func TestErasureRemovesTheScratchDatabaseOfARecovery(t *testing.T) {
 		f.waitForErasure()
 		_, err = filesystem.Stat(directory)
 		requireError(t, err, os.ErrNotExist)
+	}, "audit_period=720h")
+}
+
+// The spares have no replica when the erasure starts. One then receives a snapshot with the unarchived changes.
+func TestRequestedErasureCoversUnarchivedChangesInASnapshot(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		keptContent := f.putErasedAndKeptObjects()
+		f.Kill(f.ListNodes()...) // The log then needs a new extent.
+		f.Start(f.ListNodes()...)
+		f.setDrivesFull(true)
+		time.Sleep(10 * time.Second)
+		f.deleteObject(erasedKey)
+		f.startErasure()
+		time.Sleep(10 * time.Second)
+		clusterMap := f.Node(0).Control.Map()
+		voter := clusterMap.Nodes[clusterMap.Cells[1].NodeIds[0]].CloneVT()
+		voter.State = clusterpb.Node_DRAINING
+		requireError(t, f.Node(0).Control.ChangeMap(t.Context(), func(*cluster.Map) (*clusterpb.MapUpdate, error) {
+			return &clusterpb.MapUpdate{Nodes: []*clusterpb.Node{voter}}, nil
+		}), nil)
+		time.Sleep(20 * time.Second)
+		f.setDrivesFull(false)
+		f.waitForErasure()
+		f.requireErased(keptContent)
 	}, "audit_period=720h")
 }

@@ -28,8 +28,9 @@ const staggerDivisor = 4
 
 // Surveyor asks all index stores for their state.
 type Surveyor interface {
-	// ReadCommitIndexes returns, by range ID, indexes that include every commit before the call.
-	ReadCommitIndexes(ctx context.Context) map[uint64]uint64
+	// ReadCommitIndexes returns, by range ID, indexes that include every commit before the call. It also returns the
+	// age of the oldest change that a leader has not archived.
+	ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration)
 	// CheckIndexQuorums returns nil if a quorum of verified voters serves every key, and no replica is contradicted.
 	CheckIndexQuorums(ctx context.Context) error
 }
@@ -118,7 +119,12 @@ func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *r
 	if err := p.RemoveScratchDirectory(); err != nil {
 		return err
 	}
-	if err := host.Purge(ctx, p.Surveyor.ReadCommitIndexes(ctx)); err != nil {
+	commitIndexes, recoveryLag := p.Surveyor.ReadCommitIndexes(ctx)
+	// A snapshot has the unarchived changes of its range, and can reach any store after this purge.
+	if requestedMs := p.Source.Map().Header.ErasureRequestedMs; start.Add(-recoveryLag).UnixMilli() < requestedMs && requestedMs <= start.UnixMilli() {
+		return errors.New("changes from before the request are not yet in the change log")
+	}
+	if err := host.Purge(ctx, commitIndexes); err != nil {
 		return err
 	}
 	p.Logger.Info("purged deleted rows from the index store", "duration", p.Clock.Now().Sub(start))
