@@ -24,15 +24,12 @@ These were seen once or only read, and have no test.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.
 - After repeated power losses and emptied index directories, `recover --confirm` did not return within 150 s on a saturated machine. Likewise, eight DELETEs got 500 during a site's restart in an upgrade.
 - `MARGIN_EXHAUSTED` appeared for 40 s after a power loss without damage, and `DATA_UNRECOVERABLE` once while drives were only absent.
-- `scrub --wait` skips quarantined extents, and their damage hints are dropped, although `undelete` needs them.
 - Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, a seal that ends before a lost tail relies on repair to notice it.
 - The commit of a slow upload ignores new damage in a slot that another stripe has skipped, and may be refused after another node has sealed its extent in an outage.
-- A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release.
-- `site-lost` is refused until `recover --release`, with a misleading reason. `undelete --dry-run` lists null versions that the real run omits. `attest --accept-data-loss` writes no list of unindexed uploads.
-- A snapshot might bring unarchived deleted rows to a spare that was already purged.
+- A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A reading of those steps found only one: the limit of 32 MiB for all bucket configurations, if control adopts a versioning state. Deleting a configuration should end it.
+- `attest --accept-data-loss` writes no list of unindexed uploads.
 - Under a stress of one key, five reads had another `Last-Modified` than the result of their copy.
 - A gateway that was cut off from its own site needed 5 to 26 s for a large map.
 - An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
-- After an accepted loss, `admin audit` printed no dangling entry while versions in deleted extents were unreadable. The recovery had listed their key.
 - A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.

@@ -91,6 +91,9 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 		print: func(output io.Writer, report adminapi.AuditReport) {
 			fmt.Fprintf(output, "%d keys refer to %s; %d dangling entries\n", report.KeyCount, formatBytes(report.ReferencedBytes), report.DanglingCount)
 			printFaults(output, report.Dangling)
+			if report.SuspectExtentCount > 0 {
+				fmt.Fprintf(output, "%d extents may be undecodable; 'tristore admin damaged' lists their unreadable objects\n", report.SuspectExtentCount)
+			}
 		},
 		checkResult: func(report adminapi.AuditReport) error {
 			return buildResultError(report.DanglingCount > 0, exitCritical, "the index has dangling entries")

@@ -25,6 +25,11 @@ const (
 
 func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.AuditReport, error) {
 	report, _, err := s.runAudit(ctx)
+	if err != nil {
+		return report, err
+	}
+	isSuspect, err := callWithTimeout(ctx, s.findDamagedExtents)
+	report.SuspectExtentCount = len(isSuspect)
 	return report, err
 }
 
@@ -57,7 +62,7 @@ func (s *Service) runAudit(ctx context.Context) (report adminapi.AuditReport, is
 	return report, result.DanglingCount > uint64(len(result.Dangling)), nil
 }
 
-// startScrub makes every sealed extent due for scrubbing.
+// startScrub makes every sealed or quarantined extent due for scrubbing.
 func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
 	return adminapi.Empty{}, s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()

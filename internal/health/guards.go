@@ -277,7 +277,9 @@ func (s *Snapshot) listQuorumLossRisks(surveyed tier, targets Targets) []string 
 	if len(surveyed.FindUnservedSpans()) > 0 {
 		risks = append(risks, fmt.Sprintf("some %s keys have no serving leader, and their quorum may need the targets", surveyed.name))
 	}
-	if s.AreDeletionsSuspended() {
+	if s.AreDeletionsSuspended() && s.Header.DeletionsSuspendedReason == s.Header.RecoveryHold {
+		risks = append(risks, "the targets may hold writes that the metadata recovery has lost; check its result, and run 'tristore admin recover --release' first")
+	} else if s.AreDeletionsSuspended() {
 		risks = append(risks, "a leader lacks committed writes, and the targets may hold the only copy of them")
 	}
 	return risks

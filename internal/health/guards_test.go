@@ -88,6 +88,9 @@ func TestDataLossRisks(t *testing.T) {
 		{"four voters after an earlier removal", func(m *model) { m.Nodes[2].State = clusterpb.Node_REMOVED }, []uint32{3, 4, 5, 6}, "would keep 4 live voters"},
 		{"a range without a leader", func(m *model) { m.ranges = m.ranges[:2] }, []uint32{15}, "no serving leader"},
 		{"a contradicted replica", func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, []uint32{2}, "only copy"},
+		{"an unreleased recovery", func(m *model) {
+			m.Header.DeletionsSuspendedReason, m.Header.RecoveryHold = "recovered", "recovered"
+		}, []uint32{2}, "recover --release"},
 	})
 	runGuardCases(t, (*Snapshot).CheckRemove, []guardCase{
 		{"an unused node", func(*model) {}, []uint32{15}, ""},

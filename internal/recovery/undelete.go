@@ -199,8 +199,13 @@ func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVers
 			return
 		}
 		rows = selected
+		hasNullVersion := false // A dry run cannot learn that from the gateway.
 		for index, row := range rows {
+			if hasNullVersion && !row.object.HasVersionId {
+				continue
+			}
 			response, err := u.callGateway(ctx, row, true, u.request.IsDryRun)
+			hasNullVersion = hasNullVersion || !row.object.HasVersionId && !response.GetIsSkipped()
 			isNewestCurrent = isNewestCurrent || index == 0 && response.GetIsCurrent()
 			isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || index == 0 && row.wasCurrent)
 			if !response.GetVersionExists() && !isSkippedSilently {

@@ -106,6 +106,14 @@ func TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry(t *testi
 			t.Errorf("the recovery reported the dangling keys %v, expected %v", report.DanglingKeys, expected)
 		}
 		f.requireIntactObjects(0, kept)
+		f.WaitUntil(func() error {
+			time.Sleep(5 * time.Second)
+			audit, err := callAdmin(f, 0, adminapi.Audit, adminapi.Empty{})
+			if err == nil && audit.DanglingCount == 0 && audit.SuspectExtentCount == 0 {
+				return fmt.Errorf("the audit is %+v, expected a dangling entry or a suspect extent", audit)
+			}
+			return err
+		})
 	})
 }
 

@@ -156,3 +156,25 @@ func TestRelocationOfANewerVersionDoesNotHideADeletion(t *testing.T) {
 		f.requireContents("key", "a - b b a")
 	})
 }
+
+// Only the newest of the null versions can return.
+func TestUndeleteDryRunListsOneNullVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
+		for _, content := range []string{"a", "b"} {
+			f.requireSuccess(http.MethodPut, "key", content)
+			f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+			f.putVersions("key", "x")
+			f.deleteURLs("key?versionId=null")
+			f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
+		}
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.requireUndeleted(recovery.UndeleteRequest{Since: since, IsDryRun: true}, "key")
+		f.requireUndeleted(recovery.UndeleteRequest{Since: since}, "key")
+		f.requireContents("key", "x b x")
+	})
+}

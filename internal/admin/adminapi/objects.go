@@ -136,6 +136,8 @@ type AuditReport struct {
 	ReferencedBytes uint64        `json:"referenced_bytes"`
 	DanglingCount   uint64        `json:"dangling_count"`
 	Dangling        []ObjectFault `json:"dangling"`
+	// SuspectExtentCount counts the extents that have a row but may be undecodable. ListDamaged returns their keys.
+	SuspectExtentCount int `json:"suspect_extent_count"`
 }
 
 // UploadUsage counts incomplete multipart uploads.

@@ -1,0 +1,25 @@
+# After a recovery, site-lost was refused with a wrong reason
+
+## Found
+
+By a model that followed up the leads of earlier testers.
+
+## Symptom
+
+Until `recover --release`, the refusal said that a leader lacks committed writes.
+
+## Cause
+
+The guard took every suspension of deletions for a contradiction.
+
+## Fix
+
+It names the recovery and the release. The refusal stays, because the site may hold writes that the recovery has lost.
+
+## Test
+
+The case "an unreleased recovery" in `internal/health/guards_test.go`
+
+## Cost
+
+None.
