@@ -146,7 +146,7 @@ func checkRecovery(report recovery.Report) error {
 	hasWarning := func(result *recovery.Result) bool {
 		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0 || result.MayMixHistories)
 	}
-	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.LostBucketCount+report.UncheckedGroupCount > 0, exitWarning, "the recovery has finished with warnings")
+	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.MayOmitGaps || report.LostBucketCount+report.UncheckedGroupCount > 0, exitWarning, "the recovery has finished with warnings")
 }
 
 // reportRecovery prints result, and lists the uploads that the recovered index lacks.
@@ -200,6 +200,9 @@ func printRecovery(output io.Writer, report recoveryReport) {
 }
 
 func printRecoveryWarnings(output io.Writer, report recovery.Report) {
+	if report.MayOmitGaps {
+		fmt.Fprintln(output, "WARNING: an earlier run was interrupted or found the log incomplete. Its gaps are not listed here, so any write after the recovery point may be lost.")
+	}
 	if report.LostBucketCount > len(report.RestoredBuckets) {
 		fmt.Fprintf(output, "WARNING: the index has objects of %d buckets that control lacks. They cannot be read.\n", report.LostBucketCount)
 	}

@@ -267,5 +267,6 @@ func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 		}
 		header.RecoveryHold = ""
 		header.RecoveryPointMs = 0
+		header.MayHaveLogGaps = false
 	})
 }

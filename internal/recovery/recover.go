@@ -45,7 +45,11 @@ type Result struct {
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
 	// MayMixHistories reports that some rows can belong to the history that was discarded after a contradiction.
 	MayMixHistories bool `json:"may_mix_histories,omitempty"`
+	// mayOmitGaps is Report.MayOmitGaps.
+	mayOmitGaps bool
 }
+
+func (r *Result) isLogIncomplete() bool { return r != nil && len(r.Gaps)+len(r.UndecodableStripes) > 0 }
 
 // Report is the outcome of Recover. A store that had its quorum has no result.
 type Report struct {
@@ -55,6 +59,8 @@ type Report struct {
 	IsHeld bool `json:"held"`
 	// IndexPoint is the recovery point of the index in that recovery, or zero.
 	IndexPoint time.Time `json:"index_point,omitzero"`
+	// MayOmitGaps reports that an earlier run of that recovery has restored keys whose log was, or may have been, incomplete.
+	MayOmitGaps bool `json:"may_omit_gaps,omitempty"`
 	// LostBucketCount counts the buckets that control lacked, although the index has their objects.
 	LostBucketCount int `json:"lost_bucket_count,omitempty"`
 	// RestoredBuckets lists them, from cluster version 5.
@@ -70,9 +76,7 @@ type Report struct {
 // IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
 // Dangling keys show that the log lacks changes for longer than a quarantine.
 func (r Report) IsLogIncomplete() bool {
-	return len(r.DanglingKeys) > 0 || slices.ContainsFunc([]*Result{r.Control, r.Index}, func(result *Result) bool {
-		return result != nil && len(result.Gaps)+len(result.UndecodableStripes) > 0
-	})
+	return len(r.DanglingKeys) > 0 || r.Control.isLogIncomplete() || r.Index.isLogIncomplete()
 }
 
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
@@ -128,6 +132,7 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	} else if report.Index != nil { // A concurrent command may have finished and released the recovery.
 		report.IndexPoint = report.Index.Point
 	}
+	report.MayOmitGaps = clusterMap.Header.MayHaveLogGaps && (report.Index == nil || report.Index.mayOmitGaps)
 	if err := c.recordRecoveredSpans(ctx); err != nil {
 		return report, err
 	}
@@ -378,12 +383,18 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
+	var earlier *clusterpb.Header // It has the results of the earlier runs that await the release.
 	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		earlier = nil
+		if header.RecoveryHold != "" && surveyed.hasRecoveredGroup() {
+			earlier = header.CloneVT()
+		}
 		job.incarnation = surveyed.chooseIncarnation(found.manifests, header.RecoveryIncarnation)
 		state.BeginIncarnation(header, job.incarnation, holdReason)
 		job.epochFloor = header.Epoch
 		if !slices.ContainsFunc(job.bases, (*recoverypb.Base).GetIgnoresLog) { // The age of an abandoned replica is unknown.
-			header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
+			header.RecoveryPointMs = selectEarlierMs(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
+			header.MayHaveLogGaps = clusterMap.Supports(release.Release040)
 		}
 	})
 	if err != nil {
@@ -396,11 +407,28 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if err != nil {
 		return result, err
 	}
-	if result.Point.IsZero() { // Surviving replicas had every entry.
-		return result, nil
-	}
-	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { header.RecoveryPointMs = result.Point.UnixMilli() })
+	result.addPoint(earlier.GetRecoveryPointMs())
+	result.mayOmitGaps = earlier.GetMayHaveLogGaps()
+	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		if header.RecoveryHold == "" || header.RecoveryIncarnation != job.incarnation { // A concurrent command has continued.
+			return
+		}
+		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete())
+		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry.
+			header.RecoveryPointMs = result.Point.UnixMilli()
+		}
+	})
 }
+
+// hasRecoveredGroup reports whether a recovery has created any of the replicas.
+func (s surveys) hasRecoveredGroup() bool {
+	return slices.ContainsFunc(s.assignNewestDescriptors(), func(newest backup.Assignment[*replication.Descriptor]) bool {
+		return replication.GetIncarnation(newest.Candidate.GetGeneration()) > 0
+	})
+}
+
+// selectEarlierMs ignores a time of zero.
+func selectEarlierMs(aMs, bMs int64) int64 { return min(cmp.Or(aMs, bMs), cmp.Or(bMs, aMs)) }
 
 // findCheckpointPointMs returns the recovery point of manifests, which are sorted newest first, without the log.
 func findCheckpointPointMs(manifests []*backuppb.Manifest) (startMs int64) {
@@ -527,13 +555,18 @@ func newResult(bases []*recoverypb.Base, forkVersion uint64) *Result {
 	return result
 }
 
+// addPoint lowers Point to pointMs, unless that is zero.
+func (r *Result) addPoint(pointMs int64) {
+	if point := time.UnixMilli(pointMs).UTC(); pointMs > 0 && (r.Point.IsZero() || point.Before(r.Point)) {
+		r.Point = point
+	}
+}
+
 func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	r.GroupCount += response.GetGroupCount()
 	r.RowCount += response.GetRowCount()
 	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
-	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && (r.Point.IsZero() || point.Before(r.Point)) {
-		r.Point = point
-	}
+	r.addPoint(response.GetPointMs())
 	r.UndecodableStripes = slices.Compact(slices.Sorted(slices.Values(append(r.UndecodableStripes, response.GetUndecodableStripes()...))))
 	for index, keys := range response.GetGaps() {
 		gap := &backuppb.Gap{Span: keys}

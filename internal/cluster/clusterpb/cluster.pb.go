@@ -614,9 +614,12 @@ type Header struct {
 	HasUnreconciledBuckets bool `protobuf:"varint,82,opt,name=has_unreconciled_buckets,json=hasUnreconciledBuckets,proto3" json:"has_unreconciled_buckets,omitempty"`
 	// The map version at which contradicted_nodes last changed. What was archived under an earlier map can belong to a
 	// discarded history. It needs cluster version 5.
-	ForkVersion   uint64 `protobuf:"varint,83,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForkVersion uint64 `protobuf:"varint,83,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	// While recovery_hold is set: a restoration of the index has found its log incomplete, or has not reported its result.
+	// It needs cluster version 5.
+	MayHaveLogGaps bool `protobuf:"varint,90,opt,name=may_have_log_gaps,json=mayHaveLogGaps,proto3" json:"may_have_log_gaps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -829,6 +832,13 @@ func (x *Header) GetForkVersion() uint64 {
 		return x.ForkVersion
 	}
 	return 0
+}
+
+func (x *Header) GetMayHaveLogGaps() bool {
+	if x != nil {
+		return x.MayHaveLogGaps
+	}
+	return false
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -3535,7 +3545,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xf2\t\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\x9d\n" +
+	"\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3564,7 +3575,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x120\n" +
 	"\x14completed_erasure_ms\x18Q \x01(\x03R\x12completedErasureMs\x128\n" +
 	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\x12!\n" +
-	"\ffork_version\x18S \x01(\x04R\vforkVersion\"g\n" +
+	"\ffork_version\x18S \x01(\x04R\vforkVersion\x12)\n" +
+	"\x11may_have_log_gaps\x18Z \x01(\bR\x0emayHaveLogGaps\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +

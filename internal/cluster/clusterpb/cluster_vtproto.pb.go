@@ -108,6 +108,7 @@ func (m *Header) CloneVT() *Header {
 	r.CompletedErasureMs = m.CompletedErasureMs
 	r.HasUnreconciledBuckets = m.HasUnreconciledBuckets
 	r.ForkVersion = m.ForkVersion
+	r.MayHaveLogGaps = m.MayHaveLogGaps
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -1178,6 +1179,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.ForkVersion != that.ForkVersion {
+		return false
+	}
+	if this.MayHaveLogGaps != that.MayHaveLogGaps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2571,6 +2575,18 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveLogGaps {
+		i--
+		if m.MayHaveLogGaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ForkVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
@@ -5318,6 +5334,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.ForkVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
 	}
+	if m.MayHaveLogGaps {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7451,6 +7470,26 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLogGaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLogGaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

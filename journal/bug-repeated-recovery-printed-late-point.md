@@ -1,0 +1,27 @@
+# A repeated recovery printed a point after lost writes
+
+## Found
+
+By a model that tested the operator's tools on real processes.
+
+## Symptom
+
+A restoring node crashed, and `recover --confirm` was repeated. PUTs were lost that had been acknowledged up to 0.4 s before the printed recovery point. The second run also exited with 0, whatever gaps the first had met.
+
+## Cause
+
+The second run restores only the remaining ranges, and replaced the header's recovery point with theirs. The results of the first run were stored nowhere.
+
+## Fix
+
+Before it restores a range, a run stores the point of the checkpoints and `Header.may_have_log_gaps`. It replaces them with its own results only if no earlier run that awaits the release can have restored a range; otherwise it keeps the earlier point and the flag. A run that inherits the flag prints a warning, and exits with 2.
+
+Reading the log again would not give the first run's point, because more drives may answer by then. The point and the gaps of control are still printed only by the run that restores it.
+
+## Test
+
+`TestRepeatedRecoveryIncludesThePointOfTheInterruptedRun`, `TestRepeatedRecoveryWarnsOfNoGapAfterACompleteRun`.
+
+## Cost
+
+After such an interruption, the printed point can be up to `checkpoint_period` too early, and the search for unindexed uploads starts there. The flag needs cluster version 5.

@@ -1,0 +1,89 @@
+package correctness
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// builderHook passes the names of the nodes that are about to restore the index to onRestore.
+type builderHook struct{ onRestore func(nodeNames []string) }
+
+func (h *builderHook) Write(line []byte) (int, error) {
+	if _, names, found := strings.Cut(string(line), "restoring the index rows on "); found {
+		h.onRestore(strings.Split(strings.TrimSpace(names), ", "))
+	}
+	return len(line), nil
+}
+
+// Two nodes restore one range each, and one of them crashes. The log of the idle range ends earlier.
+func TestRepeatedRecoveryIncludesThePointOfTheInterruptedRun(t *testing.T) {
+	t.Parallel()
+	for builderIndex := range 2 {
+		t.Run(fmt.Sprint("builderIndex=", builderIndex), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				hook := &builderHook{}
+				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Log: hook})
+				f.splitAt("m")
+				requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
+				time.Sleep(time.Minute)
+				keys := f.putObjects(0, "a", 1)
+				time.Sleep(maxLostWrites)
+				keys = append(keys, f.putObjects(0, "z", 1)...)
+				time.Sleep(maxLostWrites)
+				f.WipeIndexDisks(f.ListNodes()...)
+				f.Start(f.ListNodes()...)
+				var crashedIndex int
+				hook.onRestore = func(nodeNames []string) {
+					crashedIndex = slices.IndexFunc(f.Config.Nodes, func(member config.Node) bool { return member.Name == nodeNames[builderIndex] })
+					f.Crash(crashedIndex)
+				}
+				first, err := f.recoverMetadata()
+				if err == nil || first.Index == nil || first.Index.GroupCount != 1 {
+					t.Fatalf("the first run restored %+v with error %v, expected one range and an error", first.Index, err)
+				}
+				hook.onRestore = func([]string) {}
+				f.Start(crashedIndex)
+				second, err := f.recoverMetadata()
+				requireNoError(t, err)
+				third, err := f.recoverMetadata()
+				requireNoError(t, err)
+				for _, point := range []time.Time{second.Index.Point, second.IndexPoint, third.IndexPoint} {
+					if point.IsZero() || point.After(first.Index.Point) {
+						t.Errorf("the recovery point is %v, expected at most that of the first run, %v", point, first.Index.Point)
+					}
+				}
+				if !second.MayOmitGaps || !third.MayOmitGaps {
+					t.Errorf("MayOmitGaps is %v and then %v, expected true", second.MayOmitGaps, third.MayOmitGaps)
+				}
+				f.releaseAndConverge()
+				f.requireKeys(0, keys, nil)
+				if f.Node(0).Control.Map().Header.MayHaveLogGaps {
+					t.Error("MayHaveLogGaps is set after the release")
+				}
+			})
+		})
+	}
+}
+
+func TestRepeatedRecoveryWarnsOfNoGapAfterACompleteRun(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		first := f.loseAndRecoverMetadata(f.ListNodes()...)
+		second, err := f.recoverMetadata()
+		if err != nil || first.MayOmitGaps || second.MayOmitGaps || !second.IndexPoint.Equal(first.Index.Point) {
+			t.Errorf("the runs gave %+v, and %+v with error %v; expected the same point and no warning", first, second, err)
+		}
+	})
+}
