@@ -60,6 +60,15 @@ func CheckVersion(m *cluster.Map, supported release.Range) error {
 	return nil
 }
 
+// CheckAdministratorVersion refuses a request of an admin command that is too old for m, and would omit steps that the
+// cluster version requires. The error is ErrForbidden, which such a command reports instead of retrying.
+func CheckAdministratorVersion(m *cluster.Map, peer rpc.Identity) error {
+	if err := CheckVersion(m, peer.Versions); err != nil && peer.NodeID == pki.AdminNodeID {
+		return fmt.Errorf("%w: %s; run the 'tristore admin' of release %s", ErrForbidden, err.Error(), release.Name)
+	}
+	return nil
+}
+
 // NewVersionError reports that the cluster version of m is not among the supported ones.
 func NewVersionError(m *cluster.Map, supported release.Range) error {
 	return fmt.Errorf("%w: the cluster is at version %d, and the binary supports %v", ErrUnsupportedVersion, m.ClusterVersion(), supported)

@@ -121,6 +121,9 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err != nil {
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
+	if err := c.restoreHold(ctx); err != nil {
+		return report, err
+	}
 	clusterMap, err := c.readMap(ctx)
 	if err != nil || clusterMap.Header.RecoveryHold == "" && report.Control == nil && report.Index == nil {
 		return report, err
@@ -162,6 +165,16 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	}
 	const lastStep = "the cluster serves again; waiting for the first checkpoints of the recovered groups"
 	return report, c.runStep(func() string { return lastStep }, func() error { return c.waitForCheckpoints(ctx) })
+}
+
+// restoreHold suspends deletions again if an unfinished recovery was released, so that its remaining steps can run.
+func (c *Client) restoreHold(ctx context.Context) error {
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		if header.HasUnreconciledBuckets && header.RecoveryHold == "" {
+			header.RecoveryHold = holdReason
+			header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, holdReason)
+		}
+	})
 }
 
 // waitForCheckpoints returns once every recovered key has a checkpoint of its incarnation. Until then, another recovery
@@ -321,26 +334,32 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	if err != nil {
 		return nil, false, err
 	}
-	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
-	var encoded []byte
 	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
 	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
 		mayMixHistories = h.hasDiscardedBatch || !bases[0].IgnoresLog && slices.ContainsFunc(found.manifests, func(manifest *backuppb.Manifest) bool {
 			return manifest.ForkVersion > bases[0].ForkVersion
 		})
-		return h.scanLatest(ctx, bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
-			if !state.IsAccessKeyRow(key) {
-				encoded = append(encoded, value...)
-			}
-		})
+		clusterMap, err = h.readMap(ctx)
+		return err
+	})
+	return clusterMap, mayMixHistories, err
+}
+
+// readMap returns the map of a history of control, without the access keys.
+func (h *history) readMap(ctx context.Context) (*cluster.Map, error) {
+	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
+	var encoded []byte
+	err := h.scanLatest(ctx, h.bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
+		if !state.IsAccessKeyRow(key) {
+			encoded = append(encoded, value...)
+		}
 	})
 	update := &clusterpb.MapUpdate{Version: 1}
 	if err := errors.Join(err, update.UnmarshalVT(encoded)); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	clusterMap, err = cluster.NewEmptyMap().Apply(update)
-	return clusterMap, mayMixHistories, err
+	return cluster.NewEmptyMap().Apply(update)
 }
 
 // admitVoters lets the running control voters open their stores.

@@ -238,6 +238,9 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		if r.request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
 			h.endAtFirstGap()
 		}
+		if err := r.checkCallerVersion(ctx, h); err != nil {
+			return err
+		}
 		for _, base := range bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
@@ -247,6 +250,19 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		}
 		return nil
 	})
+}
+
+// checkCallerVersion refuses a restoration of control by a command that is too old for the archived map. The node may
+// have no other map. Before a restoration of the index, control has refused such a command.
+func (r *restoration) checkCallerVersion(ctx context.Context, h *history) error {
+	if r.request.Store != backup.ControlStore {
+		return nil
+	}
+	archivedMap, err := h.readMap(ctx)
+	if err != nil {
+		return err
+	}
+	return control.CheckAdministratorVersion(archivedMap, rpc.IdentityFromContext(ctx))
 }
 
 func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {

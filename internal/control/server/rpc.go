@@ -40,6 +40,9 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 			}
 			return response, err
 		}
+		if err := control.CheckAdministratorVersion(leader.getMap(), rpc.IdentityFromContext(ctx)); err != nil {
+			return response, err
+		}
 		if leader.witnesses.isOutdated.Load() {
 			return response, control.ErrOutdated
 		}
