@@ -21,7 +21,7 @@ raising late writes above the floor lets the floor run ahead under load.
 
 That missed a write that stalls after its proposal, which a model showed with frozen drives, and a leader without the cluster time. Any time that is chosen
 before a commit can be stale. The range therefore marks the time as provisional if the key may have had another object of that second, and no date condition matches it.
-The gateway then commits a time from after the first commit.
+The gateway then confirms it in a second commit, which moves it to the next second if its own has ended.
 
 The first version served provisional times, and `TestNullVersionsTagsAndDateConditionsAreLinearizable` failed: a version had two times, and got 412 for its own.
 A read now waits for the second commit, or makes it.

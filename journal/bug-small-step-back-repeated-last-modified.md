@@ -28,7 +28,6 @@ The time still steps back if no site keeps running, and the clocks are set back 
 
 The cluster time is ahead of corrected clocks for ten times the correction. Meanwhile, presigned URLs expire that much early, and a second of `Last-Modified` lasts 1.1 s.
 
-## Open
+## After a restart
 
-`TestRestartWithClocksBehindRepeatsNoLastModified` and `TestRestartWithClocksBehindRevivesNoExpiredURL` are expected to fail. Not tried: keeping a time provisional while the floor is ahead,
-and refusing URLs that expired before the step. The second would refuse valid URLs after the correction of clocks that were ahead.
+[Repeated dates and revived URLs](bug-restart-stepped-the-time-back.md) have their own fixes.

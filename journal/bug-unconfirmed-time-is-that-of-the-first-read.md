@@ -14,12 +14,13 @@ Its provisional time could not be confirmed, so the next reader confirmed it wit
 
 ## Fix
 
-Open, and not attempted. It came with provisional times, which stay, because a stale 304 is worse. A reader could use the next second instead, but the range raises every time to its floor.
+A confirmation keeps the time if the range's floor is still in its second, and otherwise moves it to the start of the next second. No predecessor has that second, because
+the write was raised to the floor. The confirmation's own time only raises the floor, so the date does not depend on who confirms it, or how late.
 
 ## Test
 
-`TestWriteWhoseTimeWasNotConfirmedIsNotDatedByItsFirstRead`, which is expected to fail.
+`TestWriteWhoseTimeWasNotConfirmedIsNotDatedByItsFirstRead`. On real processes, with the gateway killed between the commits and a read 15 s later, the date was 1 s after that of the replaced object, and 15 s before the fix.
 
 ## Cost
 
-None yet.
+A stalled overwrite is dated up to the length of the stall before its commit, as other stalled writes are.

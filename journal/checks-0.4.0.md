@@ -28,7 +28,6 @@ These were seen once or only read, and have no test.
 - The commit of a slow upload ignores new damage in a slot that another stripe has skipped, and may be refused after another node has sealed its extent in an outage.
 - A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A reading of those steps found only one: the limit of 32 MiB for all bucket configurations, if control adopts a versioning state. Deleting a configuration should end it.
 - `attest --accept-data-loss` writes no list of unindexed uploads.
-- Under a stress of one key, five reads had another `Last-Modified` than the result of their copy.
 - A gateway that was cut off from its own site needed 5 to 26 s for a large map.
 - An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.

@@ -116,9 +116,7 @@ func (f *fixture) put(name string, versionID uint64) index.Released {
 // time would be provisional, and its confirmation depends on the duration of the commit.
 func (f *fixture) putInEarlierSecond(name string, versionID uint64) index.Released {
 	f.t.Helper()
-	object := makeObject(versionID)
-	object.ModifiedMs -= 1000
-	return f.putObject(name, object)
+	return f.putObject(name, makeObjectAt(versionID, 234))
 }
 
 func (f *fixture) putObject(name string, object *indexpb.Object) index.Released {

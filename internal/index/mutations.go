@@ -69,7 +69,10 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 	mayBeProvisional := result.GetDetails().GetHasProvisionalTime() || mutation.Ambiguous && mutation.TracksProvisionalTime
 	if err == nil && mayBeProvisional && mutation.Kind != indexpb.Mutation_EXPIRE {
 		// The write stands after a failure, and the next reader confirms its time.
-		_ = c.ConfirmTime(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds())
+		if finalMs, _ := c.ConfirmTime(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds()); finalMs != 0 {
+			object.ModifiedMs = finalMs
+			return result.GetReleased(), nil
+		}
 	}
 	if err == nil && needsStoredTime && (mutation.Ambiguous || mayBeProvisional) {
 		err = c.readStoredTime(ctx, key, object)
@@ -77,14 +80,18 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 	return result.GetReleased(), err
 }
 
-// ConfirmTime replaces the provisional time of object, if it is current and still has one. nowMs is from after its commit.
-func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64) error {
-	confirmed := &indexpb.Object{VersionId: object.VersionId, MetadataVersionId: object.MetadataVersionId, ModifiedMs: max(nowMs, object.ModifiedMs)}
-	_, err := c.commitObject(ctx, key, epoch, confirmed, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
-	if errors.Is(err, ErrConditionFailed) {
-		return nil
+// ConfirmTime makes the time of object final, if it is current. nowMs is from after its commit.
+// finalMs is zero if object is not current, or if the first response is lost.
+func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64) (finalMs int64, err error) {
+	confirmed := &indexpb.Object{VersionId: object.VersionId, MetadataVersionId: object.MetadataVersionId, ModifiedMs: nowMs}
+	result, err := c.commitObject(ctx, key, epoch, confirmed, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
+	switch {
+	case err == nil:
+		return result.GetDetails().GetModifiedMs(), nil
+	case errors.Is(err, ErrConditionFailed):
+		return 0, nil
 	}
-	return err
+	return 0, err
 }
 
 // readStoredTime updates the ModifiedMs of a committed object, unless it has been replaced or deleted since.
@@ -97,9 +104,13 @@ func (c *Client) readStoredTime(ctx context.Context, key Key, object *indexpb.Ob
 		// Wrapping err would let it match a value that promises that the mutation had no effect.
 		return fmt.Errorf("%w: read the stored modification time: %s", ErrOutcomeUnknown, err.Error())
 	}
-	if stored.Version().EqualVT(object.Version()) {
-		object.ModifiedMs = stored.ModifiedMs
+	if !stored.Version().EqualVT(object.Version()) {
+		return nil
 	}
+	if stored.HasProvisionalTime {
+		return fmt.Errorf("%w: the provisional modification time %d was not confirmed", ErrOutcomeUnknown, stored.ModifiedMs)
+	}
+	object.ModifiedMs = stored.ModifiedMs
 	return nil
 }
 

@@ -37,5 +37,6 @@ func (s *Store) confirmTime(ctx context.Context, address Address, row *indexpb.O
 	if err != nil {
 		return err
 	}
-	return s.config.Index.ConfirmTime(ctx, address.toKey(), s.config.Source.Map().Header.Epoch, row, now.UnixMilli())
+	_, err = s.config.Index.ConfirmTime(ctx, address.toKey(), s.config.Source.Map().Header.Epoch, row, now.UnixMilli())
+	return err
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -139,5 +141,32 @@ func TestSmallStepBackOfAllClocksRepeatsNoLastModified(t *testing.T) {
 		}
 		time.Sleep(80 * time.Second)
 		f.requireClusterTime(offset, time.Second)
+	})
+}
+
+func TestWriteWhoseTimeWasNotConfirmedIsNotDatedByItsFirstRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})
+		f.requireSuccess(http.MethodPut, "other", "the gateway learns the route")
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
+		writeTime := time.Now()
+		f.requireSuccess(http.MethodPut, "key", "old")
+		// The context ends before the commit is answered, so the second commit is never sent.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+		defer cancel()
+		row := &indexpb.Object{VersionId: 1, ModifiedMs: time.Now().UnixMilli()}
+		_, _ = f.Node(0).Index.Put(ctx, index.Key{BucketID: f.BucketID, Name: "key"}, f.Node(0).Control.Map().Header.Epoch, row, index.Conditions{})
+		time.Sleep(20 * time.Second)
+		f.requireSuccess(http.MethodPut, "other", "raises the time floor")
+		response := f.requireSuccess(http.MethodHead, "key", "")
+		modified, err := http.ParseTime(response.header.Get("Last-Modified"))
+		requireNoError(t, err)
+		if response.header.Get("Content-Length") != "0" {
+			t.Fatal("the second write has not taken effect")
+		}
+		if delay := modified.Sub(writeTime); delay > 5*time.Second {
+			t.Errorf("Last-Modified is %v after the write", delay)
+		}
 	})
 }

@@ -79,6 +79,33 @@ func (h *ClockHistory) FindStepBelow(since, now time.Time) (lowest time.Time, fo
 	return time.UnixMilli(lowestMs), lowestMs < since.UnixMilli()
 }
 
+// HasExpiredBeforeStep reports whether the cluster time may have passed the expiry of a signature, and stepped back since.
+//
+// The step can be the correction of clocks that were far ahead, and a signature that is dated after it can then be new.
+// Such a signature is therefore spared, unless the time has stepped back by at most maxSmallStep.
+func (h *ClockHistory) HasExpiredBeforeStep(signedAt, expiry, now time.Time, maxSmallStep time.Duration) bool {
+	if h == nil {
+		return false
+	}
+	steps, lowestMs := h.Steps, now.UnixMilli()
+	if offsetMs := lowestMs - h.ElapsedMs; offsetMs < h.GetOffsetMs()-MaxUnrecordedTime.Milliseconds() {
+		// A node receives the time before the map that has its step.
+		steps = append(slices.Clip(steps), &ClockStep{ElapsedMs: h.ElapsedMs, OffsetMs: offsetMs})
+	}
+	for i, step := range slices.Backward(steps) {
+		beforeMs, afterMs := step.ElapsedMs, step.ElapsedMs+step.OffsetMs
+		if i > 0 {
+			beforeMs += steps[i-1].OffsetMs
+		}
+		lowestMs = min(lowestMs, afterMs)
+		mayHaveExpired := afterMs < beforeMs && expiry.UnixMilli() < beforeMs+MaxUnrecordedTime.Milliseconds()
+		if mayHaveExpired && (signedAt.UnixMilli() < lowestMs || beforeMs-lowestMs <= maxSmallStep.Milliseconds()) {
+			return true
+		}
+	}
+	return false
+}
+
 // HasSameSteps reports whether h and other differ only in the elapsed time.
 func (h *ClockHistory) HasSameSteps(other *ClockHistory) bool {
 	return slices.EqualFunc(h.GetSteps(), other.GetSteps(), (*ClockStep).EqualVT)

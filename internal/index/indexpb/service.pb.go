@@ -141,7 +141,7 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
-	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version and the new time of an object with a provisional one. Needs release.Release040.
+	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version of an object with a provisional time, and a time from after its commit. Needs release.Release040.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -1534,7 +1534,7 @@ type Details struct {
 	Uploads                []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Keys                   []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                                                        // GET_EPOCH_FLOOR.
-	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the time floor raised the time of the object.
+	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the time floor raised the time of the object, and by CONFIRM_TIME.
 	HasProvisionalTime     bool                 `protobuf:"varint,71,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // The object needs CONFIRM_TIME.
 	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
 	Configuration          *BucketConfiguration `protobuf:"bytes,80,opt,name=configuration,proto3" json:"configuration,omitempty"`                                                            // See Read.includes_configuration.

@@ -10,6 +10,9 @@ import (
 // correction of the cluster time.
 const maxTimeFloorLead = time.Minute
 
+// minAdvanceInterval exceeds a second, so that the cluster time catches up with the floor of a key that is overwritten continuously.
+const minAdvanceInterval = 1100 * time.Millisecond
+
 // applyTimeFloor keeps Last-Modified, which has whole seconds, from decreasing in commit order.
 //
 // Gateways read the cluster time before they commit, so a delayed commit can carry an older time
@@ -30,11 +33,13 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	if mutation.Epoch > floor.Epoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds() {
 		floorMs = secondMs
 	}
-	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch {
-		floor.HasDeletion = floor.HasDeletion && floorMs == floor.TimeMs
-		floor.TimeMs = floorMs
-		floor.Epoch = max(floor.Epoch, mutation.Epoch)
-		c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(floor))
+	isAhead := mutation.TracksProvisionalTime && floorMs-secondMs > time.Second.Milliseconds()
+	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch || isAhead && !floor.IsAhead {
+		if floorMs != floor.TimeMs {
+			*floor = indexpb.TimeFloor{TimeMs: floorMs, Epoch: floor.Epoch}
+		}
+		floor.Epoch, floor.IsAhead = max(floor.Epoch, mutation.Epoch), floor.IsAhead || isAhead
+		c.saveTimeFloor()
 	}
 	if mutation.ModifiedMs >= floorMs {
 		return indexpb.Status_OK
@@ -47,4 +52,19 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	mutation.Row = indexpb.EncodeRow(&object)
 	c.result.Details = &indexpb.Details{ModifiedMs: floorMs}
 	return indexpb.Status_OK
+}
+
+// advanceTimeFloor ends the second of a floor that is ahead of the cluster time, unless that second began less than
+// minAdvanceInterval before the mutation. Such a floor would otherwise give one date to all overwrites until the time caught up.
+func (c *change) advanceTimeFloor() {
+	floor, nowMs := &c.machine.timeFloor, c.mutation.ModifiedMs
+	if floor.IsAhead && max(nowMs-floor.AdvancedAtMs, floor.AdvancedAtMs-nowMs) >= minAdvanceInterval.Milliseconds() {
+		floor.TimeMs += time.Second.Milliseconds()
+		floor.AdvancedAtMs, floor.HasDeletion = nowMs, false
+		c.saveTimeFloor()
+	}
+}
+
+func (c *change) saveTimeFloor() {
+	c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(&c.machine.timeFloor))
 }

@@ -4,7 +4,7 @@ import "github.com/tristore/tristore/internal/index/indexpb"
 
 // An object's time is chosen before its commit, which can stall while reads still return its predecessor. If both have the
 // same second, clients would then take one for the other. Such a time is therefore provisional: no date condition matches it,
-// until the writer has replaced it with a time from after the commit.
+// until a second commit has shown that the first took place within that second, or has moved the time to the next.
 
 // markProvisionalTime sets has_provisional_time in the mutation's object, if the key may have had another object of its second.
 // It follows applyTimeFloor, so that second is the floor's.
@@ -37,11 +37,12 @@ func (c *change) isInFloorSecond(object *indexpb.Object) bool {
 func (c *change) recordDeletedTime(deleted *indexpb.Object) {
 	if c.mutation.TracksProvisionalTime && !c.machine.timeFloor.HasDeletion && c.isInFloorSecond(deleted) && !deleted.IsDeleteMarker {
 		c.machine.timeFloor.HasDeletion = true
-		c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(&c.machine.timeFloor))
+		c.saveTimeFloor()
 	}
 }
 
-// confirmTime gives the mutation's time to the key's object, if that is the mutation's version and has a provisional time.
+// confirmTime makes the time of the key's object final and reports it, if that is the mutation's version. It follows applyTimeFloor
+// with a time from after the object's commit. The next second suffices however late that is: no predecessor has it.
 func (c *change) confirmTime() (indexpb.Status, error) {
 	var confirmed indexpb.Object
 	if indexpb.DecodeRow(c.mutation.Row, &confirmed) != nil {
@@ -50,10 +51,19 @@ func (c *change) confirmTime() (indexpb.Status, error) {
 	current, err := loadObject(c.batch, c.mutation.Key)
 	// A change of the tags increments metadata_version_id, and a copy onto itself draws a random one.
 	const maxTagChangeCount = 1 << 16
-	if !current.GetHasProvisionalTime() || current.VersionId != confirmed.VersionId || current.MetadataVersionId-confirmed.MetadataVersionId > maxTagChangeCount {
+	if current == nil || current.VersionId != confirmed.VersionId || current.MetadataVersionId-confirmed.MetadataVersionId > maxTagChangeCount {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
-	current.ModifiedMs, current.HasProvisionalTime = max(current.ModifiedMs, confirmed.ModifiedMs), false
-	c.setObjectRow(indexpb.EncodeRow(current))
+	if current.HasProvisionalTime {
+		if c.isInFloorSecond(current) {
+			c.advanceTimeFloor()
+		}
+		if !c.isInFloorSecond(current) {
+			current.ModifiedMs = (current.ModifiedMs/1000 + 1) * 1000
+		}
+		current.HasProvisionalTime = false
+		c.setObjectRow(indexpb.EncodeRow(current))
+	}
+	c.result.Details = &indexpb.Details{ModifiedMs: current.ModifiedMs}
 	return indexpb.Status_OK, nil
 }

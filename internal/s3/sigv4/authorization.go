@@ -51,6 +51,8 @@ type Authorization struct {
 	PayloadHash string
 	// Presigned is true if the signature is in the query string.
 	Presigned bool
+	// SignedAt is set for a presigned URL or a form, and ExpiresAt for a presigned URL.
+	SignedAt, ExpiresAt time.Time
 
 	scope         string
 	timestamp     string
@@ -85,8 +87,9 @@ func ParseForm(fields map[string]string) (Authorization, error) {
 	case fields["x-amz-signature"] == "" && fields["policy"] == "":
 		return Authorization{}, ErrAnonymous
 	}
-	authorization := Authorization{timestamp: fields["x-amz-date"]}
-	if _, err := time.Parse(TimeFormat, authorization.timestamp); err != nil {
+	signingTime, err := time.Parse(TimeFormat, fields["x-amz-date"])
+	authorization := Authorization{SignedAt: signingTime, timestamp: fields["x-amz-date"]}
+	if err != nil {
 		return Authorization{}, fmt.Errorf("%w: x-amz-date %q is not in the format %s", ErrMalformedForm, authorization.timestamp, TimeFormat)
 	}
 	if err := authorization.setFields(fields["x-amz-algorithm"], fields["x-amz-credential"], fields["x-amz-signature"]); err != nil {
@@ -168,7 +171,8 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 	if maxSeconds := int64(MaxPresignedLifetime / time.Second); lifetimeSeconds < 1 || lifetimeSeconds > maxSeconds {
 		return Authorization{}, fmt.Errorf("%w: X-Amz-Expires is %d, expected 1 to %d", ErrExpired, lifetimeSeconds, maxSeconds)
 	}
-	if age := now.Sub(signingTime); age < -MaxClockSkew || age > time.Duration(lifetimeSeconds)*time.Second {
+	authorization.SignedAt, authorization.ExpiresAt = signingTime, signingTime.Add(time.Duration(lifetimeSeconds)*time.Second)
+	if signingTime.Sub(now) > MaxClockSkew || now.After(authorization.ExpiresAt) {
 		return Authorization{}, fmt.Errorf("%w: X-Amz-Date %s, X-Amz-Expires %d, server time %s",
 			ErrExpired, authorization.timestamp, lifetimeSeconds, now.UTC().Format(TimeFormat))
 	}
