@@ -52,11 +52,11 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 	source := baseReader{transport: u.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetBucketSpan()} }
 	return withHistory(ctx, source, bases, listRowSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
-		if len(h.listDeletionGaps(nil)) > 0 {
-			u.gaps = append(u.gaps, "of any bucket that existed only during a gap in the log of control")
-		}
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
+		}
+		if len(h.listDeletionGaps(nil)) > 0 {
+			u.gaps = append(u.gaps, "of any bucket that existed only during a gap in the log of control")
 		}
 		// The state of a deleted row keeps its last value.
 		return h.scanRows(ctx, bases[0], state.GetBucketSpan(), func(row *rowState) error {

@@ -103,7 +103,7 @@ func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Bas
 	if err != nil {
 		return fmt.Errorf("open the scratch database in %s: %w", scratchDirectory, err)
 	}
-	err = h.readLog(ctx)
+	err = h.readLog(ctx, h.inventory)
 	if err == nil {
 		err = use(h)
 	}
@@ -123,8 +123,8 @@ func visitExtents(ctx context.Context, inventory archive.Inventory, kind cluster
 	return visits.Wait()
 }
 
-func (h *history) readLog(ctx context.Context) error {
-	return visitExtents(ctx, h.inventory, h.schema.LogKind, func(ctx context.Context, shards []drive.Shard) error {
+func (h *history) readLog(ctx context.Context, inventory archive.Inventory) error {
+	return visitExtents(ctx, inventory, h.schema.LogKind, func(ctx context.Context, shards []drive.Shard) error {
 		stripe, err := backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, h.addChangeSet)
 		if stripe != nil {
 			h.mutex.Lock()

@@ -224,6 +224,9 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		return nil
 	}
 	return withHistory(ctx, source, bases, source.schema.ListRowSpans, r.config.FS, filepath.Join(r.config.Directory, scratchDirectoryName), func(h *history) error {
+		if err := h.rereadUndecodableExtents(ctx, r.listStorageNodeIDs(), r.request.Template.ClusterId); err != nil {
+			return err
+		}
 		if err := h.checkRequiredPositions(); err != nil {
 			return err
 		}
@@ -265,12 +268,15 @@ func (r *restoration) checkCallerVersion(ctx context.Context, h *history) error 
 	return control.CheckAdministratorVersion(archivedMap, rpc.IdentityFromContext(ctx))
 }
 
-func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {
-	var nodeIDs []uint32
+func (r *restoration) listStorageNodeIDs() (nodeIDs []uint32) {
 	for _, member := range r.request.StorageNodes {
 		nodeIDs = append(nodeIDs, member.Id)
 	}
-	inventory := archive.ListInventory(ctx, drive.NewClient(r.config.Transport), nodeIDs, r.request.Template.ClusterId, afterSequence, kinds...)
+	return nodeIDs
+}
+
+func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {
+	inventory := archive.ListInventory(ctx, drive.NewClient(r.config.Transport), r.listStorageNodeIDs(), r.request.Template.ClusterId, afterSequence, kinds...)
 	return inventory, cmp.Or(ctx.Err(), inventory.CheckGroups(r.request.PlacementGroups))
 }
 

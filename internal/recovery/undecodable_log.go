@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/replication"
@@ -17,6 +18,25 @@ import (
 
 // extentGetter is cluster.ExtentTable.GetExtent.
 type extentGetter func(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
+
+// rereadUndecodableExtents reads the extents with an acknowledged, undecodable stripe again if nodeIDs have more of their
+// files now. A listing is not atomic, so it can find only some files of an extent that a running store has just opened.
+func (h *history) rereadUndecodableExtents(ctx context.Context, nodeIDs []uint32, clusterID uint64) error {
+	if !slices.ContainsFunc(h.undecodable, func(stripe archive.UndecodableStripe) bool { return stripe.IsAcknowledged }) {
+		return nil
+	}
+	current := archive.ListInventory(ctx, drive.NewClient(h.transport), nodeIDs, clusterID, 0, h.schema.LogKind)
+	extended := archive.Inventory{Shards: map[uint64][]drive.Shard{}}
+	for _, stripe := range h.undecodable {
+		known := h.inventory.Shards[stripe.ExtentID]
+		added := slices.DeleteFunc(current.Shards[stripe.ExtentID], func(shard drive.Shard) bool { return slices.Contains(known, shard) })
+		if len(added) > 0 {
+			extended.Shards[stripe.ExtentID] = slices.Concat(known, added)
+		}
+	}
+	h.undecodable = slices.DeleteFunc(h.undecodable, func(stripe archive.UndecodableStripe) bool { return extended.Shards[stripe.ExtentID] != nil })
+	return h.readLog(ctx, extended)
+}
 
 // listNeededStripes returns the first undecodable stripe of each extent that can hold changes from sinceMs on.
 // The rows tell those from the files of a deleted extent, which remain on the drives that were offline.
@@ -73,7 +93,11 @@ func (h *history) getArchivedExtent(ctx context.Context, extentID uint64) (*clus
 }
 
 // reportUndecodableStripes adds a gap for each extent whose acknowledged stripes may hide deletions to undo.
+// It can add to h, so it precedes every other use.
 func (u *undeletion) reportUndecodableStripes(ctx context.Context, h *history) error {
+	if err := h.rereadUndecodableExtents(ctx, u.listNodeIDs((*clusterpb.Roles).GetStorage), u.control.Map().Header.ClusterId); err != nil {
+		return err
+	}
 	stripes, err := h.listNeededStripes(ctx, u.request.Since.UnixMilli(), u.control.GetExtent)
 	for _, stripe := range stripes {
 		if gap := "that are in the undecodable " + stripe.String(); stripe.IsAcknowledged && !slices.Contains(u.gaps, gap) {

@@ -174,11 +174,11 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	}
 	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
 	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
-		for _, gap := range h.listDeletionGaps(u.found.manifests) {
-			u.gaps = append(u.gaps, formatGap(gap))
-		}
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
+		}
+		for _, gap := range h.listDeletionGaps(u.found.manifests) {
+			u.gaps = append(u.gaps, formatGap(gap))
 		}
 		return h.visitDeletedRows(ctx, u.request.Since, startKey)
 	})

@@ -104,3 +104,48 @@ func TestUndeleteReportsAnUndecodableLog(t *testing.T) {
 		}
 	})
 }
+
+// hideIndexLog removes the files of the log of the index from the drives of nodeIndexes, until restoreFiles is called.
+func (f *fixture) hideIndexLog(nodeIndexes ...int) (restoreFiles func()) {
+	var restorations []func()
+	for _, nodeIndex := range nodeIndexes {
+		for _, filesystem := range f.Disks(nodeIndex).Drives {
+			for _, entry := range filesystem.ListFiles() {
+				if !isIndexLogFile(entry.Name) {
+					continue
+				}
+				file, err := filesystem.Open(entry.Name, drivefs.ModeReadCached)
+				requireNoError(f.t, err)
+				content := make([]byte, entry.Size)
+				_, err = file.ReadAt(content, 0)
+				requireNoError(f.t, errors.Join(err, filesystem.Remove(entry.Name)))
+				restorations = append(restorations, func() {
+					file, err := filesystem.Open(entry.Name, drivefs.ModeCreate)
+					requireNoError(f.t, err)
+					requireNoError(f.t, errors.Join(file.WriteAt([][]byte{content}, 0), file.Sync()))
+				})
+			}
+		}
+	}
+	return func() {
+		for _, restore := range restorations {
+			restore()
+		}
+	}
+}
+
+// Most files of the extent appear after the listing, as those of an extent that is opened during it do.
+func TestUndeleteReadsLogFilesThatTheListingMissed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hook := &stepHook{text: "index checkpoints among"}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Log: hook})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(2 * maxLostWrites)
+		since := time.Now().Add(-time.Second)
+		f.deleteKeys(keys)
+		time.Sleep(maxLostWrites)
+		hook.onStep = f.hideIndexLog(slices.Concat(f.ListSite(1), f.ListSite(2))...)
+		f.requireCompleteUndelete(since, keys)
+	})
+}
