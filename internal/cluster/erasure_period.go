@@ -13,8 +13,9 @@ const (
 	minQuarantinesPerErasurePeriod = 3
 	// erasureRoundCount rounds of collection measure an extent, rewrite it, quarantine it and delete it.
 	erasureRoundCount = 4
-	// minErasurePeriod covers the fixed delays before a checkpoint replaces a recovery extent.
-	minErasurePeriod = 30 * time.Second
+	// minErasurePeriod covers the fixed delays before a checkpoint replaces a recovery extent, and the checkpoints of
+	// 200 ranges on one store with 70 ms between sites.
+	minErasurePeriod = time.Minute
 	// collectionEpochCount epochs pass between the seal of an extent and its first measurement.
 	collectionEpochCount = 3
 )

@@ -20,7 +20,6 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/test/filesearch"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 const (
@@ -133,7 +132,8 @@ func TestDeletedObjectIsErasedWithinThePeriodWithoutGarbageHint(t *testing.T) {
 
 func TestShortestAcceptedErasurePeriodIsMet(t *testing.T) {
 	for period, settings := range map[time.Duration][]string{
-		34 * time.Second: {"quarantine_period=0s"},
+		60 * time.Second: {},
+		61 * time.Second: {"extent_max_age=37s", "quarantine_period=0s"},
 		66 * time.Second: {"extent_max_age=30s", "collection_interval=5s"},
 	} {
 		t.Run(period.String(), func(t *testing.T) {
@@ -256,26 +256,33 @@ func (f *fixture) requireRecoveryExtentsToExpire(duration time.Duration) {
 	}
 }
 
+// setErasurePeriod bypasses the validation, because a cluster keeps a shorter period that release 0.3.0 has accepted.
+func (f *fixture) setErasurePeriod(period time.Duration) {
+	f.changeHeader(func(header *clusterpb.Header) { header.Settings.ErasurePeriodMs = period.Milliseconds() })
+}
+
 // Requested checkpoints start 11 s after an extent is due, which is too late for this erasure_period.
 func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, f *fixture) {
+		f.setErasurePeriod(30 * time.Second)
 		f.putObject(keptKey, generateBytes(1, 1000))
 		f.requireRecoveryExtentsToExpire(time.Minute)
-	}, "erasure_period=30s", "quarantine_period=3s", "epoch_interval=500ms")
+	}, "quarantine_period=3s", "epoch_interval=500ms")
 }
 
 func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
-	runWithOneLeader(t, 60, "erasure_period=45s")
+	runWithOneLeader(t, 60, 45*time.Second)
 }
 
 func TestRecoveryExtentsOfHundredsOfRangesExpireWithinShortErasurePeriod(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "expected an age between 0 and erasure_period"})
-	runWithOneLeader(t, 200, "erasure_period=30s", "quarantine_period=3s", "epoch_interval=1s", "collection_interval=1s")
+	shortestPeriod := cluster.Duration(cluster.ComputeMinErasurePeriodMs(&clusterpb.Settings{}))
+	runWithOneLeader(t, 200, shortestPeriod, "quarantine_period=3s", "epoch_interval=1s", "collection_interval=1s")
 }
 
 // runWithOneLeader requires that recovery extents expire while one store leads splitCount+1 ranges, with round trips of 70 ms.
-func runWithOneLeader(t *testing.T, splitCount int, settings ...string) {
+func runWithOneLeader(t *testing.T, splitCount int, erasurePeriod time.Duration, settings ...string) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.setErasurePeriod(erasurePeriod)
 		var splitKeys []index.Key
 		for keyIndex := range splitCount {
 			splitKeys = append(splitKeys, index.Key{BucketID: f.BucketID, Name: fmt.Sprint(keyIndex)})
@@ -286,6 +293,6 @@ func runWithOneLeader(t *testing.T, splitCount int, settings ...string) {
 			requireError(t, f.Node(nodeIndex).SetFaults(node.Faults{LeadershipTarget: f.Config.Nodes[0].Name}), nil)
 		}
 		f.Network.SetLatency(func(_, _ uint32) time.Duration { return 35 * time.Millisecond }, 0)
-		f.requireRecoveryExtentsToExpire(time.Minute)
+		f.requireRecoveryExtentsToExpire(max(time.Minute, erasurePeriod*4/3))
 	}, settings...)
 }

@@ -181,10 +181,11 @@ func (s *simulation) getStatus() (adminapi.Status, error) {
 func (s *simulation) checkHealthy() error {
 	status, err := s.getStatus()
 	hasOtherReason := func(affected string) bool { return !strings.Contains(affected, "too few objects to divide") }
-	if slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool {
-		return finding.ID != "RANGE_CANNOT_SPLIT" || slices.ContainsFunc(finding.Affected, hasOtherReason)
-	}) {
-		err = fmt.Errorf("health is %s: %+v", status.Health, status.Findings)
+	unexpected := slices.DeleteFunc(slices.Clone(status.Findings), func(finding adminapi.Finding) bool {
+		return finding.ID == "RANGE_CANNOT_SPLIT" && !slices.ContainsFunc(finding.Affected, hasOtherReason)
+	})
+	if len(unexpected) > 0 {
+		err = fmt.Errorf("health is %s: %+v", status.Health, unexpected)
 	}
 	return err
 }

@@ -114,7 +114,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 	// These come from the seed, so that they do not shift the draws of the faults.
 	options.Settings["repack_age"] = []string{"500ms", "500ms", "500ms", "3s", "6h"}[seed%5]
 	if seed%4 == 3 {
-		options.Settings["erasure_period"] = "30s"
+		options.Settings["erasure_period"] = "1m"
 	}
 	if seed%7 == 2 && options.NodesPerSite == 0 && options.IndexCells == 0 {
 		options.Settings["repack_group_width"] = "63"
