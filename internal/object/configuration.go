@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 )
@@ -35,10 +36,14 @@ func (s *Store) ConfigureBucket(ctx context.Context, bucketID uint64, modify fun
 	if err != nil {
 		return err
 	}
-	if err := s.cancelBucketDeletion(ctx, bucketID); err != nil {
+	if err = s.cancelBucketDeletion(ctx, bucketID); err == nil {
+		err = s.ApplyConfiguration(ctx, bucket)
+	}
+	if err == nil || errors.Is(err, ErrNoSuchBucket) || errors.Is(err, cluster.ErrBucketNotFound) {
 		return err
 	}
-	return s.ApplyConfiguration(ctx, bucket)
+	// The configuration has changed, so err must not become a refusal.
+	return fmt.Errorf("%w: complete the configuration of bucket %d: %s", index.ErrOutcomeUnknown, bucketID, err.Error())
 }
 
 // ApplyConfiguration returns once every range enforces the configuration of bucket, or a later one. A reader
@@ -65,12 +70,7 @@ func (s *Store) ApplyConfiguration(ctx context.Context, bucket *clusterpb.Bucket
 func (s *Store) cancelBucketDeletion(ctx context.Context, bucketID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, configurationTimeout)
 	defer cancel()
-	err := s.scanIndex(ctx, bucketID, func(ctx context.Context) error { return s.config.Index.CancelBucketDeletion(ctx, bucketID) })
-	if err == nil || errors.Is(err, ErrNoSuchBucket) {
-		return err
-	}
-	// The configuration has changed, so err must not become a refusal.
-	return fmt.Errorf("%w: cancel deletion of bucket %d: %s", index.ErrOutcomeUnknown, bucketID, err.Error())
+	return s.scanIndex(ctx, bucketID, func(ctx context.Context) error { return s.config.Index.CancelBucketDeletion(ctx, bucketID) })
 }
 
 // ApplyPendingConfigurations completes the changes whose requests have failed, because no lifecycle rule of such a

@@ -4,19 +4,21 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/tristore/tristore/internal/trace/tracepb"
 )
 
-// record updates the metrics and the trace, and logs the request: server faults as warnings, all others at debug level.
+// record updates the metrics and the trace, and logs the request: server faults and aborted responses as warnings, all others at debug level.
 func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	r.metrics.observeRequest(r, isAborted, duration)
 	if r.recorder.IsActive() {
 		r.addTraceRecords(err, duration)
 	}
 	level := slog.LevelDebug
-	if r.status == http.StatusInternalServerError || isAborted && !errors.Is(err, errClientWrite) {
+	isClosedByClient := errors.Is(err, errClientWrite) && !errors.Is(err, os.ErrDeadlineExceeded)
+	if r.status == http.StatusInternalServerError || isAborted && !isClosedByClient {
 		level = slog.LevelWarn
 	}
 	if r.logger.Enabled(r.ctx, level) {

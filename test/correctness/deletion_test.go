@@ -135,6 +135,16 @@ func TestIndexLeaderWithoutRowsQuarantinesNothingAndIsRepaired(t *testing.T) {
 	})
 }
 
+func TestReferencesAreFoundAlthoughTheLeaderLacksThem(t *testing.T) {
+	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
+		f.removeLeaderObjectRows()
+		references, err := f.Node(0).Index.GetReferences(t.Context(), []index.Key{{BucketID: f.BucketID, Name: f.keys[0]}})
+		if err != nil || len(references[0].Locators) != 1 {
+			t.Fatalf("the references are %v, expected one; the error is %v", references, err)
+		}
+	})
+}
+
 func TestSearchFindsReferencesThatTheLeaderLacks(t *testing.T) {
 	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
 		f.removeLeaderObjectRows()
@@ -156,9 +166,14 @@ func TestIndexLeaderWithoutRowsDeletesNoBucket(t *testing.T) {
 }
 
 func TestControlLeaderWithoutExtentRowsDeletesNoFile(t *testing.T) {
-	runDeletionTest(t, "2s", "720h", func(_ *testing.T, f *deletionFixture) {
+	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
 		f.waitForRow(isMeasured)
 		f.removeLeaderRows(node.ControlStoreDirectory, replication.Span{Start: []byte("e"), End: []byte("f")})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if state, err := f.Node(0).Control.ReadDeletionState(ctx, cluster.ExtentGroupID(f.extentID), []uint64{f.extentID}); err == nil && len(state.Extents) == 0 {
+			t.Fatal("control reports that the extent does not exist")
+		}
 		time.Sleep(40 * time.Second)
 		f.requireObjectsIntact()
 		f.waitForRow(isMeasured)

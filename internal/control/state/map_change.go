@@ -148,12 +148,18 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 	return nil
 }
 
-// checkBucketBytes never refuses a deletion, or a change that adds no bytes.
+// checkBucketBytes never refuses a deletion, a change that adds no bytes, or the record that a committed configuration is applied.
 func checkBucketBytes(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.Result {
+	countBytes := func(bucket *clusterpb.Bucket) int {
+		if !current.Supports(release.Release040) {
+			return bucket.SizeVT()
+		}
+		return bucket.SizeVT() - (&clusterpb.Bucket{AppliedConfigurationVersion: bucket.GetAppliedConfigurationVersion()}).SizeVT()
+	}
 	addedBytes := 0
 	for _, next := range changed {
 		if next.State != clusterpb.Bucket_DELETED {
-			addedBytes += next.SizeVT() - current.Buckets[next.Id].SizeVT()
+			addedBytes += countBytes(next) - countBytes(current.Buckets[next.Id])
 		}
 	}
 	if addedBytes <= 0 {

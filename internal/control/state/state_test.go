@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -252,6 +253,23 @@ func TestBucketLimit(t *testing.T) {
 	}
 	s.check(s.storeMapChange(s, change))
 	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: "more"}}}))
+}
+
+func TestBucketLimitAdmitsTheAppliedConfigurationVersion(t *testing.T) {
+	s := newSmallStore(t)
+	bucketID := s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: "full"}}})).CreatedBucketId
+	s.workingMap.Buckets[bucketID].CorsXml = make([]byte, maxBucketBytes)
+	modifyBucket := func(modify func(*clusterpb.Bucket)) *controlpb.Command {
+		bucket := s.workingMap.Buckets[bucketID].CloneVT()
+		modify(bucket)
+		return buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
+	}
+	recordApplication := func(bucket *clusterpb.Bucket) { bucket.AppliedConfigurationVersion = 1 << 40 }
+	s.workingMap.Header.ClusterVersion = uint32(release.LocalParity) // Replicas of release 0.3.0 refuse it.
+	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, modifyBucket(recordApplication))
+	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
+	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, modifyBucket(func(bucket *clusterpb.Bucket) { bucket.ConfigurationVersion = 1 << 40 }))
+	s.expectCode(controlpb.Result_OK, modifyBucket(recordApplication))
 }
 
 // Every node loads the whole map from one message, so a larger map would keep all of them from starting.
