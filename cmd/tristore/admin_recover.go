@@ -241,7 +241,7 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 		fmt.Fprintf(output, "  WARNING: the log has a gap, so writes may be lost for the keys %s.\n", gap)
 	}
 	if result.MayMixHistories {
-		fmt.Fprintln(output, "  WARNING: replicas were contradicted earlier, and rows of the discarded history may have replaced later ones.")
+		fmt.Fprintln(output, "  WARNING: the log may have two histories, as after a restore from copies, and rows of the discarded one may have replaced later ones.")
 	}
 	if result.LostAccessKeyCount > 0 {
 		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)

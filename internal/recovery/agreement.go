@@ -46,6 +46,9 @@ func (h *history) checkRequiredPositions() error {
 	for _, base := range h.bases {
 		for _, keys := range h.listGroupSpans(base) {
 			if complete, _ := h.followLinks(base, keys); base.RequiredPosition.IsAfter(complete.position) {
+				if len(h.forks.listTruncations(keys, base.RequiredPosition)) > 0 {
+					return fmt.Errorf("the keys %s: %w", FormatSpan(keys), ErrForkedSurvivor)
+				}
 				return fmt.Errorf("the keys %s: %w", FormatSpan(keys), ErrSingleSurvivor)
 			}
 		}

@@ -216,18 +216,27 @@ type catalog struct {
 func (c *Client) readCatalog(ctx context.Context, clusterID uint64, store string) (catalog, error) {
 	inventory := archive.ListInventory(ctx, c.drives, c.listNodeIDs((*clusterpb.Roles).GetStorage), clusterID, 0,
 		cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
-	var all []*backuppb.Manifest
+	all, err := readManifests(ctx, c.drives, inventory)
+	manifests := selectManifests(all, store, inventory)
+	c.reportProgress("found %d %s checkpoints among %d recovery extents on %d drives", len(manifests), store, len(inventory.Shards), len(inventory.DriveIDs))
+	return catalog{inventory, manifests}, err
+}
+
+func selectManifests(all []*backuppb.Manifest, store string, inventory archive.Inventory) []*backuppb.Manifest {
+	return backup.SelectManifests(all, store, func(extentID uint64) bool { return inventory.Shards[extentID] != nil })
+}
+
+// readManifests returns those of both stores. It also returns those that it could read if it fails.
+func readManifests(ctx context.Context, drives *drive.Client, inventory archive.Inventory) (all []*backuppb.Manifest, err error) {
 	var mutex sync.Mutex
-	err := visitExtents(ctx, inventory, cluster.CatalogExtent, func(ctx context.Context, shards []drive.Shard) error {
-		manifests, err := backup.ReadManifests(ctx, c.drives, shards)
+	err = visitExtents(ctx, inventory, cluster.CatalogExtent, func(ctx context.Context, shards []drive.Shard) error {
+		manifests, err := backup.ReadManifests(ctx, drives, shards)
 		mutex.Lock()
 		defer mutex.Unlock()
 		all = append(all, manifests...)
 		return err
 	})
-	manifests := backup.SelectManifests(all, store, func(extentID uint64) bool { return inventory.Shards[extentID] != nil })
-	c.reportProgress("found %d %s checkpoints among %d recovery extents on %d drives", len(manifests), store, len(inventory.Shards), len(inventory.DriveIDs))
-	return catalog{inventory, manifests}, err
+	return all, err
 }
 
 // readMap returns the committed map of a cluster whose control has a leader.

@@ -59,7 +59,7 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 			u.gaps = append(u.gaps, "of any bucket that existed only during a gap in the log of control")
 		}
 		// The state of a deleted row keeps its last value.
-		return h.scanRows(ctx, bases[0], state.GetBucketSpan(), func(row *rowState) error {
+		return h.scanRows(ctx, h.bases[0], state.GetBucketSpan(), func(row *rowState) error {
 			update := &clusterpb.MapUpdate{}
 			err := update.UnmarshalVT(row.value)
 			for _, bucket := range update.Buckets {

@@ -52,10 +52,13 @@ type history struct {
 	visitDeletion deletionVisitor
 	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
 	manifests []*backuppb.Manifest
+	// forks selects the links and batches that are ignored.
+	forks forkVerdict
 
-	mutex     sync.Mutex // Guards the following fields while the log is read.
-	links     map[*recoverypb.Base]linkSet
-	localRows map[localRowID]localChange
+	mutex       sync.Mutex // Guards the following fields while the log is read.
+	links       map[*recoverypb.Base]linkSet
+	leaderships map[*recoverypb.Base]leadershipTable
+	localRows   map[localRowID]localChange
 	// undecodable has the first such stripe of each extent of the log.
 	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
@@ -81,18 +84,44 @@ type localChange struct {
 }
 
 // withHistory reads the changes that follow bases, of the rows that listRowSpans selects, and calls use. bases
-// are disjoint and in key order. It replaces scratchDirectory, and removes it afterwards.
+// are disjoint and in key order. It replaces scratchDirectory, and removes it afterwards. If the log has a discarded
+// history, it is read again without that one, and the history can have other bases.
 func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
 	filesystem vfs.FS, scratchDirectory string, use func(*history) error,
 ) error {
-	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base]linkSet{}, localRows: map[localRowID]localChange{}}
+	var forks forkVerdict
+	err := newHistory(reader, bases, listRowSpans, forks).useLog(ctx, filesystem, scratchDirectory, func(h *history) (err error) {
+		if h.forks = judgeForks(h.leaderships); len(h.forks.truncations) == 0 {
+			return use(h)
+		}
+		bases, err = h.replaceDiscardedBases(ctx)
+		forks = h.forks
+		return err
+	})
+	if err != nil || forks.truncations == nil {
+		return err
+	}
+	return newHistory(reader, bases, listRowSpans, forks).useLog(ctx, filesystem, scratchDirectory, use)
+}
+
+func newHistory(reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span, forks forkVerdict) *history {
+	h := &history{
+		baseReader: reader, bases: bases, forks: forks,
+		links: map[*recoverypb.Base]linkSet{}, leaderships: map[*recoverypb.Base]leadershipTable{}, localRows: map[localRowID]localChange{},
+	}
 	for _, base := range bases {
-		h.links[base] = linkSet{}
+		h.links[base], h.leaderships[base] = linkSet{}, leadershipTable{}
+		h.leaderships[base].addCheckpoint(base.Checkpoint)
 		for _, span := range listRowSpans(base.Span) {
 			h.rowSpans = append(h.rowSpans, baseRowSpan{span, base})
 		}
 	}
 	slices.SortFunc(h.rowSpans, func(a, b baseRowSpan) int { return bytes.Compare(a.Start, b.Start) })
+	return h
+}
+
+// useLog sorts the log in scratchDirectory, and calls use.
+func (h *history) useLog(ctx context.Context, filesystem vfs.FS, scratchDirectory string, use func(*history) error) error {
 	err := filesystem.RemoveAll(scratchDirectory)
 	if err != nil {
 		return err
@@ -125,7 +154,9 @@ func visitExtents(ctx context.Context, inventory archive.Inventory, kind cluster
 
 func (h *history) readLog(ctx context.Context, inventory archive.Inventory) error {
 	return visitExtents(ctx, inventory, h.schema.LogKind, func(ctx context.Context, shards []drive.Shard) error {
-		stripe, err := backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, h.addChangeSet)
+		stripe, err := backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, func(message []byte) error {
+			return h.addChangeSet(message, shards[0].ExtentID)
+		})
 		if stripe != nil {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
@@ -160,12 +191,13 @@ func isBatchDiscarded(base *recoverypb.Base, position *backuppb.Position, newest
 	return base.ForkVersion != 0 && position.IsAfter(base.Position) && newestMs+maxCommitDelay.Milliseconds() < base.Checkpoint.GetStartMs()
 }
 
-func (h *history) addChangeSet(message []byte) error {
+func (h *history) addChangeSet(message []byte, extentID uint64) error {
 	set := &backuppb.ChangeSet{}
 	if err := set.UnmarshalVT(message); err != nil {
 		return err
 	}
-	h.addLinks(set)
+	h.forks.removeDiscarded(set)
+	h.addLinks(set, extentID)
 	writes := h.scratch.Database().NewBatch()
 	defer writes.Close()
 	for _, batch := range set.Batches {

@@ -79,7 +79,7 @@ func TestRepeatedAndReorderedBatchesGiveTheLatestRows(t *testing.T) {
 		messages := append(encodeChangeSets(random, changes), encodeChangeSets(random, changes)...)
 		useEmptyHistory(t, func(h *history, base *recoverypb.Base) (err error) {
 			for _, index := range random.Perm(len(messages)) {
-				err = cmp.Or(err, h.addChangeSet(messages[index]))
+				err = cmp.Or(err, h.addChangeSet(messages[index], 0))
 			}
 			actual := map[string]string{}
 			span := backup.IndexSchema.ListRowSpans(nil)[0]
@@ -97,7 +97,7 @@ func TestMissingChangeSetIsAGap(t *testing.T) {
 	changes, _ := drawChanges(random)
 	useEmptyHistory(t, func(h *history, _ *recoverypb.Base) (err error) {
 		for _, message := range slices.Delete(encodeChangeSets(random, changes), 1, 2) {
-			err = cmp.Or(err, h.addChangeSet(message))
+			err = cmp.Or(err, h.addChangeSet(message, 0))
 		}
 		if _, gaps := h.assessLog(); len(gaps) != 1 {
 			t.Errorf("the gaps are %v, expected one", gaps)
@@ -117,7 +117,7 @@ func TestGroupLocalRowsFollowSplits(t *testing.T) {
 	}
 	useEmptyHistory(t, func(h *history, base *recoverypb.Base) error {
 		message, _ := set.MarshalVT()
-		err := h.addChangeSet(message)
+		err := h.addChangeSet(message, 0)
 		var actual []string
 		for _, keys := range h.listGroupSpans(base) {
 			err = cmp.Or(err, h.scanLocalRows(t.Context(), base, keys, func(_, value []byte) { actual = append(actual, string(value)) }))
@@ -134,7 +134,7 @@ func findLastDeletions(t *testing.T, messages [][]byte) map[string]string {
 	deletedValues := map[string]string{}
 	useEmptyHistory(t, func(h *history, base *recoverypb.Base) (err error) {
 		for _, message := range messages {
-			err = cmp.Or(err, h.addChangeSet(message))
+			err = cmp.Or(err, h.addChangeSet(message, 0))
 		}
 		h.visitDeletion = func(key, value []byte, _ int64) error {
 			deletedValues[string(key)] = string(value)
@@ -186,7 +186,7 @@ func TestHistoryFailsIfItsScratchDirectoryIsFull(t *testing.T) {
 			for index := uint64(1); err == nil && index<<20 < 8*scratchMemTableBytes; index++ {
 				set := &backuppb.ChangeSet{Batches: []*backuppb.ChangeBatch{{Position: &backuppb.Position{Index: index}, Changes: changes}}}
 				message, _ := set.MarshalVT()
-				err = h.addChangeSet(message)
+				err = h.addChangeSet(message, 0)
 			}
 			return err
 		})

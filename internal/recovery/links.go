@@ -23,7 +23,7 @@ type linkID struct {
 	isDurable bool
 }
 
-func (h *history) addLinks(set *backuppb.ChangeSet) {
+func (h *history) addLinks(set *backuppb.ChangeSet, extentID uint64) {
 	var legacyMs int64
 	if set.StoreId == 0 { // Its links have no times.
 		for _, batch := range set.Batches {
@@ -36,10 +36,13 @@ func (h *history) addLinks(set *backuppb.ChangeSet) {
 	for _, link := range set.Links {
 		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
 		for _, base := range h.findBases(link.Span) {
+			if link.Leadership != nil {
+				h.leaderships[base].addLink(link, extentID, set.MapVersion)
+			}
 			if set.MapVersion < base.ForkVersion {
 				continue
 			}
-			kept := link
+			kept := &backuppb.Link{Span: link.Span, Previous: link.Previous, Last: link.Last, CompleteMs: link.CompleteMs}
 			if !link.Last.IsAfter(base.Position) { // The base has its changes, so only its time matters.
 				kept = &backuppb.Link{Span: link.Span, CompleteMs: link.CompleteMs}
 			}

@@ -117,7 +117,7 @@ func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manife
 		}
 	}
 	for _, base := range bases {
-		base.ForkVersion = findForkVersion(base, manifests)
+		base.ForkVersion, base.IsTrusted = findForkVersion(base, manifests), c.TrustsSingleSurvivor
 	}
 	return bases, nil
 }

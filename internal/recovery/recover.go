@@ -338,7 +338,7 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
 	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
 		mayMixHistories = h.hasDiscardedBatch || !bases[0].IgnoresLog && slices.ContainsFunc(found.manifests, func(manifest *backuppb.Manifest) bool {
-			return manifest.ForkVersion > bases[0].ForkVersion
+			return manifest.ForkVersion > h.bases[0].ForkVersion && !h.forks.isCheckpointDiscarded(manifest)
 		})
 		clusterMap, err = h.readMap(ctx)
 		return err
@@ -583,6 +583,7 @@ func (r *Result) addPoint(pointMs int64) {
 
 func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	r.GroupCount += response.GetGroupCount()
+	r.MayMixHistories = r.MayMixHistories || response.GetMayMixHistories()
 	r.RowCount += response.GetRowCount()
 	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
 	r.addPoint(response.GetPointMs())

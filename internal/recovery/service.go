@@ -205,7 +205,7 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	defer s.restoredRowCount.Store(0)
 	r := &restoration{Service: s, host: host, request: request, response: &recoverypb.RestoreResponse{}}
 	schema := store.Backup.Schema()
-	inventory, err := r.listInventory(ctx, 0, schema.LogKind, cluster.CheckpointExtent)
+	inventory, err := r.listInventory(ctx, 0, schema.LogKind, cluster.CheckpointExtent, cluster.CatalogExtent)
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +244,8 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		if err := r.checkCallerVersion(ctx, h); err != nil {
 			return err
 		}
-		for _, base := range bases {
+		r.response.MayMixHistories = h.forks.isAmbiguous
+		for _, base := range h.bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
 					return err

@@ -174,6 +174,9 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	}
 	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
 	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
+		if h.forks.isAmbiguous {
+			u.gaps = append(u.gaps, FormatSpan(keys)+", because the log has two histories and does not show which was served last")
+		}
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}

@@ -148,6 +148,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 
 func (r *replica) finishApply(entries []*raftpb.Entry) {
 	r.applied = getPosition(entries[len(entries)-1])
+	r.extendLeadership(entries)
 	r.markDirty()
 	if r.node != nil {
 		r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})

@@ -16,7 +16,8 @@ import (
 
 // leaderState is what the host keeps for the duration of one term's leadership.
 type leaderState struct {
-	followers map[uint64]*followerState
+	leadership Leadership
+	followers  map[uint64]*followerState
 	// liveMatchIndex is an index that all live replicas have reached.
 	liveMatchIndex uint64
 	// urgentIndex is the last host command. Followers learn of its commit without delay.
@@ -46,7 +47,7 @@ type followerState struct {
 }
 
 func newLeaderState() *leaderState {
-	return &leaderState{followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
+	return &leaderState{leadership: Leadership{StartTime: time.Now()}, followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
 }
 
 func (l *leaderState) getFollower(replicaID uint64) *followerState {

@@ -36,6 +36,7 @@ type replica struct {
 	published     atomic.Pointer[ReplicaStatus]
 	appliedIndex  atomic.Uint64
 	changeDigests changeDigestHistory
+	leadership    atomic.Pointer[Leadership]
 
 	descriptor   *Descriptor
 	stateMachine StateMachine

@@ -401,18 +401,13 @@ func TestRecoveryIgnoresTheLogOfAContradictedMinority(t *testing.T) {
 	})
 }
 
-// A missing warning ends the test without the symptom.
 func TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ keys of the discarded history`})
 	synctest.Test(t, func(t *testing.T) {
 		f, voters, _, absent := forkIndex(t)
 		report := f.loseAndRecoverMetadata(voters...)
 		if result := f.readObjects(0, absent); result.NoSuchKeyCount != len(absent) {
-			if result.ErrorCount > 0 || !report.Index.MayMixHistories {
-				t.Fatalf("the recovery gave %+v and the reads %+v, expected MayMixHistories and no error", report.Index, result)
-			}
-			t.Errorf("the recovery restored %d keys of the discarded history", result.IntactCount)
+			t.Errorf("the recovery gave %+v and the reads %+v, expected no key of the discarded history", report.Index, result)
 		}
 	})
 }
@@ -469,6 +464,9 @@ func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Re
 	report = f.loseAndRecoverMetadata(voters...)
 	clusterMap, err := f.Node(gatewayIndex).Control.RefreshMap(t.Context())
 	requireNoError(t, err)
+	if clusterMap.FindBucket("kept") == nil {
+		t.Error("the recovery lost the bucket of the history that was served last")
+	}
 	for _, bucket := range clusterMap.Buckets {
 		if strings.HasPrefix(bucket.Name, "discarded-") {
 			discardedCount++
@@ -477,26 +475,20 @@ func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Re
 	return report, discardedCount
 }
 
-// A missing warning ends the test without the symptom.
 func TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ buckets of the discarded history`})
 	synctest.Test(t, func(t *testing.T) {
-		if report, discardedCount := recoverForkedControl(t, true); discardedCount > 0 {
-			if !report.Control.MayMixHistories {
-				t.Fatalf("the recovery gave %+v, expected MayMixHistories", report.Control)
-			}
-			t.Errorf("the recovery restored %d buckets of the discarded history", discardedCount)
+		if report, discardedCount := recoverForkedControl(t, true); discardedCount > 0 || report.Control.MayMixHistories || report.IsLogIncomplete() {
+			t.Errorf("the recovery gave %+v, and restored %d buckets of the discarded history", report.Control, discardedCount)
 		}
 	})
 }
 
 func TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the recovery restored \d+ buckets of the emptied minority`})
 	synctest.Test(t, func(t *testing.T) {
-		if _, discardedCount := recoverForkedControl(t, false); discardedCount > 0 {
-			t.Errorf("the recovery restored %d buckets of the emptied minority", discardedCount)
+		if report, discardedCount := recoverForkedControl(t, false); discardedCount > 0 || report.Control.MayMixHistories || report.IsLogIncomplete() {
+			t.Errorf("the recovery gave %+v, and restored %d buckets of the emptied minority", report.Control, discardedCount)
 		}
 	})
 }

@@ -162,6 +162,7 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	if err := writeRows(ctx, host, groupID, manifest); err != nil {
 		return err
 	}
+	manifest.Leadership = s.describeLeadership(host, groupID)
 	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, encodeMessage(manifest)); err != nil {
 		return err
 	}

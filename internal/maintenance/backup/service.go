@@ -121,7 +121,7 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 	defer s.config.Schema.changeDigestMethod.Unregister(s.config.Transport)
 	method := s.config.Schema.exchangeMethod
 	method.Handle(s.config.Transport, func(_ context.Context, request *backuppb.CoverageList) (*backuppb.CoverageList, error) {
-		return &backuppb.CoverageList{Groups: s.mergeCoverage(request.Groups...)}, nil
+		return &backuppb.CoverageList{Groups: s.removeUnverifiedCoverage(s.mergeCoverage(request.Groups...))}, nil
 	})
 	defer method.Unregister(s.config.Transport)
 	var jobs sync.WaitGroup
@@ -212,6 +212,9 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 	if len(write.set.Links) == 0 {
 		return nil
 	}
+	for groupID, link := range write.leaderLinks {
+		link.Leadership = s.describeLeadership(host, groupID)
+	}
 	oldestMs := s.config.Clock.Now().UnixMilli()
 	for _, batch := range write.set.Batches {
 		oldestMs = min(oldestMs, batch.TimeMs)
@@ -253,7 +256,7 @@ func (s *Service) publishCoverage(statements ...*backuppb.Coverage) {
 func (s *Service) exchangeCoverage(groupIDs []uint64) (calls *sync.WaitGroup) {
 	calls = &sync.WaitGroup{}
 	for nodeID, groups := range s.listCoverageByVoter(groupIDs) {
-		if nodeID == s.config.Transport.NodeID() {
+		if groups = s.removeUnverifiedCoverage(groups); len(groups) == 0 || nodeID == s.config.Transport.NodeID() {
 			continue
 		}
 		calls.Add(1)

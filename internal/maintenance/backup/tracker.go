@@ -318,13 +318,15 @@ type logWrite struct {
 	statements []*backuppb.Coverage
 	// confirmedGroups have a link with a complete_ms.
 	confirmedGroups []*group
+	// leaderLinks has the links of the led groups, by group ID.
+	leaderLinks map[uint64]*backuppb.Link
 }
 
 // planLogWrite records the gaps of the led groups, and collects their agreed batches.
 func (t *tracker) planLogWrite() logWrite {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	write := logWrite{set: &backuppb.ChangeSet{}}
+	write := logWrite{set: &backuppb.ChangeSet{}, leaderLinks: map[uint64]*backuppb.Link{}}
 	if t.isDurable {
 		write.set.StoreId = t.storeID
 	}
@@ -358,6 +360,9 @@ func (t *tracker) planLogWrite() logWrite {
 		}
 		if link.CompleteMs != 0 {
 			write.confirmedGroups = append(write.confirmedGroups, g)
+		}
+		if g.isLeader {
+			write.leaderLinks[g.coverage.GroupId] = link
 		}
 		write.set.Links = append(write.set.Links, link)
 		statement := g.coverage.CloneVT()

@@ -503,6 +503,7 @@ type Base struct {
 	WitnessNodeIds   []uint32               `protobuf:"varint,51,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"` // They have the survivor's group at the same position. Two replicas must agree on each row.
 	RequiredPosition *backuppb.Position     `protobuf:"bytes,52,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`     // That of a newer survivor without a witness. The log must reach it.
 	ForkVersion      uint64                 `protobuf:"varint,53,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`                   // The change sets with a lower map_version precede position, or belong to another history.
+	IsTrusted        bool                   `protobuf:"varint,54,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`                         // The survivor is used even if the log shows that it may have a discarded history.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -612,6 +613,13 @@ func (x *Base) GetForkVersion() uint64 {
 		return x.ForkVersion
 	}
 	return 0
+}
+
+func (x *Base) GetIsTrusted() bool {
+	if x != nil {
+		return x.IsTrusted
+	}
+	return false
 }
 
 // ArchiveRequest makes surviving replicas write their buffered changes to the log.
@@ -777,6 +785,7 @@ type RestoreResponse struct {
 	GapIntervals       []*backuppb.Gap        `protobuf:"bytes,12,rep,name=gap_intervals,json=gapIntervals,proto3" json:"gap_intervals,omitempty"`                       // The same keys, with their times.
 	UndecodableStripes []string               `protobuf:"bytes,13,rep,name=undecodable_stripes,json=undecodableStripes,proto3" json:"undecodable_stripes,omitempty"`     // Those of the log that may hold changes after point_ms.
 	LostAccessKeyCount uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"` // Those that another root key had encrypted.
+	MayMixHistories    bool                   `protobuf:"varint,50,opt,name=may_mix_histories,json=mayMixHistories,proto3" json:"may_mix_histories,omitempty"`           // The log has two histories, and does not show which was served last.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -858,6 +867,13 @@ func (x *RestoreResponse) GetLostAccessKeyCount() uint64 {
 		return x.LostAccessKeyCount
 	}
 	return 0
+}
+
+func (x *RestoreResponse) GetMayMixHistories() bool {
+	if x != nil {
+		return x.MayMixHistories
+	}
+	return false
 }
 
 // SurvivorRequest asks a replica for the first rows in [start_key, end_key).
@@ -1179,7 +1195,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xf1\x03\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\x90\x04\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1194,7 +1210,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"ignoresLog\x12(\n" +
 	"\x10witness_node_ids\x183 \x03(\rR\x0ewitnessNodeIds\x12F\n" +
 	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\x12!\n" +
-	"\ffork_version\x185 \x01(\x04R\vforkVersion\"-\n" +
+	"\ffork_version\x185 \x01(\x04R\vforkVersion\x12\x1d\n" +
+	"\n" +
+	"is_trusted\x186 \x01(\bR\tisTrusted\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xcb\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
@@ -1208,7 +1226,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIds\x12D\n" +
 	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKey\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\xb7\x02\n" +
+	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\xe3\x02\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -1217,7 +1235,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x04gaps\x18\x04 \x03(\v2\x18.tristore.backup.KeySpanR\x04gaps\x129\n" +
 	"\rgap_intervals\x18\f \x03(\v2\x14.tristore.backup.GapR\fgapIntervals\x12/\n" +
 	"\x13undecodable_stripes\x18\r \x03(\tR\x12undecodableStripes\x121\n" +
-	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\"\xaf\x01\n" +
+	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\x12*\n" +
+	"\x11may_mix_histories\x182 \x01(\bR\x0fmayMixHistories\"\xaf\x01\n" +
 	"\x0fSurvivorRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x125\n" +

@@ -334,6 +334,7 @@ type Link struct {
 	Previous      *Position              `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	CompleteMs    int64                  `protobuf:"varint,4,opt,name=complete_ms,json=completeMs,proto3" json:"complete_ms,omitempty"` // No change after last was committed before this cluster time. Zero if unknown.
+	Leadership    *Leadership            `protobuf:"bytes,5,opt,name=leadership,proto3" json:"leadership,omitempty"`                    // Absent below cluster version 5, and if a surviving replica has written the link.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +397,115 @@ func (x *Link) GetCompleteMs() int64 {
 	return 0
 }
 
+func (x *Link) GetLeadership() *Leadership {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
+// Leadership describes the entries of one term that its leader had applied when it wrote a message.
+type Leadership struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // Random, because restored voters can repeat a term.
+	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Span    *KeySpan               `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"` // At last.
+	First   *Position              `protobuf:"bytes,4,opt,name=first,proto3" json:"first,omitempty"`
+	Last    *Position              `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
+	StartMs int64                  `protobuf:"varint,6,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"` // The cluster time of the election.
+	// The low 32 bits of the history digests at last, and of the entries before first in descending order. Zero if unknown.
+	LastDigest       uint32   `protobuf:"fixed32,7,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
+	PrecedingDigests []uint32 `protobuf:"fixed32,8,rep,packed,name=preceding_digests,json=precedingDigests,proto3" json:"preceding_digests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Leadership) Reset() {
+	*x = Leadership{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leadership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leadership) ProtoMessage() {}
+
+func (x *Leadership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leadership) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Leadership) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Leadership) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Leadership) GetFirst() *Position {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Leadership) GetLast() *Position {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Leadership) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *Leadership) GetLastDigest() uint32 {
+	if x != nil {
+		return x.LastDigest
+	}
+	return 0
+}
+
+func (x *Leadership) GetPrecedingDigests() []uint32 {
+	if x != nil {
+		return x.PrecedingDigests
+	}
+	return nil
+}
+
 // Gap is an interval of cluster time in which the log may lack changes of span.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -408,7 +518,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +530,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +543,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetSpan() *KeySpan {
@@ -469,15 +579,16 @@ type Manifest struct {
 	CellId            uint32                 `protobuf:"varint,6,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	HasDurableChanges bool                   `protobuf:"varint,7,opt,name=has_durable_changes,json=hasDurableChanges,proto3" json:"has_durable_changes,omitempty"` // It was written at cluster version 5 or later.
 	// Those of the writer's map at start_ms. They are zero below cluster version 5.
-	MapVersion    uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	ForkVersion   uint64 `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	MapVersion    uint64      `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	ForkVersion   uint64      `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	Leadership    *Leadership `protobuf:"bytes,10,opt,name=leadership,proto3" json:"leadership,omitempty"` // Absent below cluster version 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +600,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +613,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Manifest) GetStore() string {
@@ -568,6 +679,13 @@ func (x *Manifest) GetForkVersion() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetLeadership() *Leadership {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
 // Chunk addresses one message of rows.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -581,7 +699,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +711,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +724,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -656,7 +774,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +786,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +799,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -759,7 +877,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +889,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +902,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Buffer) GetSpan() *KeySpan {
@@ -820,7 +938,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +950,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +963,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestRequest) GetId() uint64 {
@@ -880,7 +998,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1010,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1023,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DigestReport) GetRequestId() uint64 {
@@ -931,7 +1049,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1061,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1074,7 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
@@ -978,7 +1096,7 @@ type AppliedDigest struct {
 
 func (x *AppliedDigest) Reset() {
 	*x = AppliedDigest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1108,7 @@ func (x *AppliedDigest) String() string {
 func (*AppliedDigest) ProtoMessage() {}
 
 func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1121,7 @@ func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
 func (*AppliedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppliedDigest) GetGroupId() uint64 {
@@ -1037,7 +1155,7 @@ type AppliedDigestList struct {
 
 func (x *AppliedDigestList) Reset() {
 	*x = AppliedDigestList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1167,7 @@ func (x *AppliedDigestList) String() string {
 func (*AppliedDigestList) ProtoMessage() {}
 
 func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1180,7 @@ func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
 func (*AppliedDigestList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
@@ -1101,17 +1219,31 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"ChangeTime\x12!\n" +
 	"\fchange_index\x18\x01 \x01(\rR\vchangeIndex\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xbb\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xf8\x01\n" +
 	"\x04Link\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bprevious\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bprevious\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.tristore.backup.PositionR\x04last\x12\x1f\n" +
 	"\vcomplete_ms\x18\x04 \x01(\x03R\n" +
-	"completeMs\"e\n" +
+	"completeMs\x12;\n" +
+	"\n" +
+	"leadership\x18\x05 \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
+	"leadership\"\xae\x02\n" +
+	"\n" +
+	"Leadership\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
+	"\x04span\x18\x03 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12/\n" +
+	"\x05first\x18\x04 \x01(\v2\x19.tristore.backup.PositionR\x05first\x12-\n" +
+	"\x04last\x18\x05 \x01(\v2\x19.tristore.backup.PositionR\x04last\x12\x19\n" +
+	"\bstart_ms\x18\x06 \x01(\x03R\astartMs\x12\x1f\n" +
+	"\vlast_digest\x18\a \x01(\aR\n" +
+	"lastDigest\x12+\n" +
+	"\x11preceding_digests\x18\b \x03(\aR\x10precedingDigests\"e\n" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xdd\x02\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\x9a\x03\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
@@ -1122,7 +1254,11 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x13has_durable_changes\x18\a \x01(\bR\x11hasDurableChanges\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12!\n" +
-	"\ffork_version\x18\t \x01(\x04R\vforkVersion\"r\n" +
+	"\ffork_version\x18\t \x01(\x04R\vforkVersion\x12;\n" +
+	"\n" +
+	"leadership\x18\n" +
+	" \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
+	"leadership\"r\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1b\n" +
@@ -1176,7 +1312,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*Position)(nil),          // 0: tristore.backup.Position
 	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
@@ -1184,16 +1320,17 @@ var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*ChangeBatch)(nil),       // 3: tristore.backup.ChangeBatch
 	(*ChangeTime)(nil),        // 4: tristore.backup.ChangeTime
 	(*Link)(nil),              // 5: tristore.backup.Link
-	(*Gap)(nil),               // 6: tristore.backup.Gap
-	(*Manifest)(nil),          // 7: tristore.backup.Manifest
-	(*Chunk)(nil),             // 8: tristore.backup.Chunk
-	(*Coverage)(nil),          // 9: tristore.backup.Coverage
-	(*Buffer)(nil),            // 10: tristore.backup.Buffer
-	(*DigestRequest)(nil),     // 11: tristore.backup.DigestRequest
-	(*DigestReport)(nil),      // 12: tristore.backup.DigestReport
-	(*CoverageList)(nil),      // 13: tristore.backup.CoverageList
-	(*AppliedDigest)(nil),     // 14: tristore.backup.AppliedDigest
-	(*AppliedDigestList)(nil), // 15: tristore.backup.AppliedDigestList
+	(*Leadership)(nil),        // 6: tristore.backup.Leadership
+	(*Gap)(nil),               // 7: tristore.backup.Gap
+	(*Manifest)(nil),          // 8: tristore.backup.Manifest
+	(*Chunk)(nil),             // 9: tristore.backup.Chunk
+	(*Coverage)(nil),          // 10: tristore.backup.Coverage
+	(*Buffer)(nil),            // 11: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 12: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 13: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 14: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 15: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 16: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
@@ -1204,24 +1341,29 @@ var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	1,  // 5: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
 	0,  // 6: tristore.backup.Link.previous:type_name -> tristore.backup.Position
 	0,  // 7: tristore.backup.Link.last:type_name -> tristore.backup.Position
-	1,  // 8: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
-	1,  // 9: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
-	0,  // 10: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	8,  // 11: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
-	0,  // 12: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 13: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 14: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 15: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	10, // 16: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
-	1,  // 17: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
-	0,  // 18: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
-	9,  // 19: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	14, // 20: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 8: tristore.backup.Link.leadership:type_name -> tristore.backup.Leadership
+	1,  // 9: tristore.backup.Leadership.span:type_name -> tristore.backup.KeySpan
+	0,  // 10: tristore.backup.Leadership.first:type_name -> tristore.backup.Position
+	0,  // 11: tristore.backup.Leadership.last:type_name -> tristore.backup.Position
+	1,  // 12: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
+	1,  // 13: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
+	0,  // 14: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
+	9,  // 15: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	6,  // 16: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
+	0,  // 17: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 18: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 19: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 20: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	11, // 21: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 22: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 23: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	10, // 24: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	15, // 25: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -1235,7 +1377,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// describeLeadership returns the last leadership of the local replica of groupID, or nil.
+func (s *Service) describeLeadership(host *replication.Host, groupID uint64) *backuppb.Leadership {
+	leadership := host.GetLeadership(groupID)
+	if leadership == nil || !s.config.Source.Map().Supports(release.Release040) {
+		return nil
+	}
+	described := &backuppb.Leadership{
+		Id: leadership.ID, GroupId: groupID, Span: GetKeySpan(leadership.Descriptor),
+		First:   &backuppb.Position{Generation: leadership.FirstGeneration, Index: leadership.FirstIndex},
+		Last:    makePosition(leadership.Descriptor, leadership.LastIndex),
+		StartMs: s.config.Clock.Now().Add(-time.Since(leadership.StartTime)).UnixMilli(), LastDigest: uint32(leadership.LastDigest),
+	}
+	for _, digest := range leadership.PrecedingDigests {
+		described.PrecedingDigests = append(described.PrecedingDigests, uint32(digest))
+	}
+	return described
+}
+
+// removeUnverifiedCoverage removes the statements of the local replicas that may have another history than their
+// leader. Its log would omit the changes up to their positions.
+func (s *Service) removeUnverifiedCoverage(statements []*backuppb.Coverage) []*backuppb.Coverage {
+	host := s.runningHost.Load()
+	if host == nil || !s.config.Source.Map().Supports(release.Release040) {
+		return statements
+	}
+	return slices.DeleteFunc(statements, func(statement *backuppb.Coverage) bool {
+		status, _ := host.Status(statement.GroupId)
+		return !status.IsVerified || status.IsContradicted
+	})
+}

@@ -1,0 +1,286 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// Voters that are restored from copies can start a second history, whose positions repeat those of the first. Each
+// link and each checkpoint therefore names the leadership that wrote it.
+//
+//  1. In one history, the leaderships of a key have disjoint positions and equal history digests. Two that do not
+//     prove a fork, whatever the clocks. Nothing is discarded without that proof.
+//  2. A leadership is later than another if both its start time and its extents are. A restored voter has restarted,
+//     so it writes to extents that were allocated after those of the discarded history.
+//  3. A later leadership discards what the earlier ones have written from its own start on.
+//  4. Any other disagreement between that order and the positions is reported as ambiguous.
+
+// ErrForkedSurvivor reports surviving replicas whose history is unknown.
+var ErrForkedSurvivor = rpc.NewError(711, "the log has two histories, and surviving replicas have entries that may belong to the discarded one; "+
+	"move their index directories away to recover the history that was served last, or repeat the recovery with --trust-single-survivor to copy their rows unchecked")
+
+// leadershipKey distinguishes the spans that one leadership has had, because a split ends the wider one.
+type leadershipKey struct {
+	id         uint64
+	start, end string
+}
+
+// leadershipRecord summarizes the links and the checkpoints with one leadershipKey.
+type leadershipRecord struct {
+	// Leadership is the one with the highest last position.
+	*backuppb.Leadership
+	minStartMs, maxStartMs               int64
+	minExtentSequence, maxExtentSequence uint64
+	maxMapVersion                        uint64
+	// firstPrevious and lastLinked are the ends of its chain of links, or nil.
+	firstPrevious, lastLinked *backuppb.Position
+}
+
+type leadershipTable map[leadershipKey]*leadershipRecord
+
+// addLeadership records that leadership has written to extentID.
+func (t leadershipTable) addLeadership(leadership *backuppb.Leadership, extentID, mapVersion uint64) *leadershipRecord {
+	key := leadershipKey{leadership.Id, string(leadership.Span.GetStart()), string(leadership.Span.GetEnd())}
+	r := t[key]
+	if r == nil {
+		r = &leadershipRecord{Leadership: leadership, minStartMs: math.MaxInt64, minExtentSequence: math.MaxUint64}
+		t[key] = r
+	}
+	if leadership.Last.IsAfter(r.Last) {
+		r.Leadership = leadership
+	}
+	sequence := cluster.GetExtentSequence(extentID)
+	r.minStartMs, r.maxStartMs = min(r.minStartMs, leadership.StartMs), max(r.maxStartMs, leadership.StartMs)
+	r.minExtentSequence, r.maxExtentSequence = min(r.minExtentSequence, sequence), max(r.maxExtentSequence, sequence)
+	r.maxMapVersion = max(r.maxMapVersion, mapVersion)
+	return r
+}
+
+func (t leadershipTable) addLink(link *backuppb.Link, extentID, mapVersion uint64) {
+	r := t.addLeadership(link.Leadership, extentID, mapVersion)
+	if r.firstPrevious == nil || r.firstPrevious.IsAfter(link.Previous) {
+		r.firstPrevious = link.Previous
+	}
+	r.lastLinked = backuppb.SelectLater(r.lastLinked, link.Last)
+}
+
+func (t leadershipTable) addCheckpoint(manifest *backuppb.Manifest) {
+	if manifest.GetLeadership() == nil {
+		return
+	}
+	for _, chunk := range manifest.Chunks {
+		t.addLeadership(manifest.Leadership, chunk.ExtentId, manifest.MapVersion)
+	}
+}
+
+func getIncarnation(position *backuppb.Position) uint64 {
+	return replication.GetIncarnation(position.GetGeneration())
+}
+
+// ownsKeysOf reports whether r has owned any of keys, in the incarnation of position.
+func (r *leadershipRecord) ownsKeysOf(keys *backuppb.KeySpan, position *backuppb.Position) bool {
+	return getIncarnation(r.First) == getIncarnation(position) && r.Span.Overlaps(keys)
+}
+
+func (r *leadershipRecord) isLaterThan(other *leadershipRecord) bool {
+	return r.minStartMs > other.maxStartMs && r.minExtentSequence > other.maxExtentSequence
+}
+
+// hasOtherDigest reports whether the log of r had another entry at the last position of other.
+func (r *leadershipRecord) hasOtherDigest(other *backuppb.Leadership) bool {
+	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() {
+		return false
+	}
+	offset := r.First.GetIndex() - 1 - other.Last.GetIndex()
+	return offset < uint64(len(r.PrecedingDigests)) && r.PrecedingDigests[offset] != 0 && other.LastDigest != 0 && r.PrecedingDigests[offset] != other.LastDigest
+}
+
+// canFollow reports whether one history can have r after other.
+func (r *leadershipRecord) canFollow(other *leadershipRecord) bool {
+	return r.First.IsAfter(other.Last) && !r.hasOtherDigest(other.Leadership)
+}
+
+// getResumePosition returns the position after which r and its successors have logged every change of their history.
+// It can precede the entries of a predecessor that has logged nothing.
+func (r *leadershipRecord) getResumePosition() *backuppb.Position {
+	if r.firstPrevious != nil && r.First.IsAfter(r.firstPrevious) {
+		return r.firstPrevious
+	}
+	return &backuppb.Position{Generation: r.First.GetGeneration(), Index: r.First.GetIndex() - 1}
+}
+
+// truncation states that the history of successor lacks the end of discarded.
+type truncation struct{ discarded, successor *leadershipRecord }
+
+// forkVerdict tells which links and checkpoints belong to a discarded history. The zero value keeps all.
+type forkVerdict struct {
+	// truncations are indexed by the ID of the discarded leadership, and have the successor that starts first.
+	truncations map[uint64]truncation
+	// isAmbiguous reports evidence of two histories that truncations do not separate.
+	isAmbiguous bool
+}
+
+// visitPairs calls visit for each ordered pair of leaderships of one key and incarnation, from that of base on.
+// An operator has chosen the history of a base that ignores the log.
+func (t leadershipTable) visitPairs(base *recoverypb.Base, visit func(r, other *leadershipRecord)) {
+	var records []*leadershipRecord
+	for _, r := range t {
+		if !base.IgnoresLog && getIncarnation(r.First) >= getIncarnation(base.Position) {
+			records = append(records, r)
+		}
+	}
+	for _, r := range records {
+		for _, other := range records {
+			if r.Id != other.Id && r.ownsKeysOf(other.Span, other.First) {
+				visit(r, other)
+			}
+		}
+	}
+}
+
+// judgeForks compares the leaderships of each base.
+func judgeForks(tables map[*recoverypb.Base]leadershipTable) forkVerdict {
+	v := forkVerdict{truncations: map[uint64]truncation{}}
+	for base, table := range tables {
+		isProven := false
+		table.visitPairs(base, func(r, other *leadershipRecord) { isProven = isProven || !r.canFollow(other) && !other.canFollow(r) })
+		table.visitPairs(base, func(r, other *leadershipRecord) {
+			known, isKnown := v.truncations[other.Id]
+			if isProven && r.isLaterThan(other) && !r.canFollow(other) && (!isKnown || known.successor.First.IsAfter(r.First)) {
+				v.truncations[other.Id] = truncation{other, r}
+			}
+		})
+	}
+	for base, table := range tables {
+		table.visitPairs(base, func(r, other *leadershipRecord) {
+			isSuperseded := min(r.maxMapVersion, other.maxMapVersion) < base.ForkVersion
+			v.isAmbiguous = v.isAmbiguous || !isSuperseded && !v.isSeparated(r, other)
+		})
+	}
+	return v
+}
+
+// isSeparated reports whether r, unless it is truncated, fits into one history with what remains of other.
+func (v forkVerdict) isSeparated(r, other *leadershipRecord) bool {
+	if _, isTruncated := v.truncations[r.Id]; isTruncated {
+		return true
+	}
+	t, isTruncated := v.truncations[other.Id]
+	if !isTruncated {
+		return r.canFollow(other) || other.canFollow(r) && !r.isLaterThan(other)
+	}
+	if other.canFollow(r) && !r.isLaterThan(other) { // r precedes the fork.
+		return true
+	}
+	// The voters of the discarded history can have returned, and continued its chain of links.
+	continuesDiscarded := r.Id != t.successor.Id && r.firstPrevious.IsAfter(t.successor.getResumePosition()) && r.firstPrevious.Compare(other.lastLinked) == 0
+	return r.isLaterThan(other) && !continuesDiscarded
+}
+
+// isDiscarded reports whether the change at position, which link covers, belongs to a discarded history. A link
+// without a leadership can belong to either.
+func (v forkVerdict) isDiscarded(link *backuppb.Link, position *backuppb.Position) bool {
+	if link.Leadership == nil {
+		return len(v.listTruncations(link.Span, position)) > 0
+	}
+	t, isTruncated := v.truncations[link.Leadership.Id]
+	return isTruncated && position.IsAfter(t.successor.getResumePosition())
+}
+
+// listTruncations returns those that precede position for any of keys.
+func (v forkVerdict) listTruncations(keys *backuppb.KeySpan, position *backuppb.Position) (truncations []truncation) {
+	for _, t := range v.truncations {
+		if (t.discarded.ownsKeysOf(keys, position) || t.successor.ownsKeysOf(keys, position)) && position.IsAfter(t.successor.getResumePosition()) {
+			truncations = append(truncations, t)
+		}
+	}
+	return truncations
+}
+
+// removeDiscarded removes the links and the batches of a discarded history from set.
+func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) {
+	set.Links = slices.DeleteFunc(set.Links, func(link *backuppb.Link) bool {
+		if !v.isDiscarded(link, link.Last) {
+			return false
+		}
+		set.Batches = slices.DeleteFunc(set.Batches, func(batch *backuppb.ChangeBatch) bool {
+			return batch.Span.Overlaps(link.Span) && v.isDiscarded(link, batch.Position)
+		})
+		return true
+	})
+}
+
+func (v forkVerdict) isCheckpointDiscarded(manifest *backuppb.Manifest) bool {
+	t, isTruncated := v.truncations[manifest.Leadership.GetId()]
+	return isTruncated && (!t.successor.First.IsAfter(manifest.Position) || t.successor.hasOtherDigest(manifest.Leadership))
+}
+
+// isSurvivorInDoubt reports whether the surviving replicas of base can have a discarded history. They do not if
+// only the later history has reached their generation.
+func (v forkVerdict) isSurvivorInDoubt(base *recoverypb.Base, table leadershipTable) bool {
+	if base.Checkpoint != nil || len(v.listTruncations(base.Span, base.Position)) == 0 {
+		return false
+	}
+	var discardedGeneration, keptGeneration uint64
+	for _, r := range table {
+		if _, isTruncated := v.truncations[r.Id]; isTruncated {
+			discardedGeneration = max(discardedGeneration, r.Last.GetGeneration())
+		} else {
+			keptGeneration = max(keptGeneration, r.Last.GetGeneration())
+		}
+	}
+	return base.Position.Generation <= discardedGeneration || base.Position.Generation > keptGeneration
+}
+
+// replaceDiscardedBases completes h.forks with the leaderships of all checkpoints, and returns h.bases without the
+// rows of a discarded history. If no other checkpoint has the keys of one, it is kept and the verdict is ambiguous.
+func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoverypb.Base, err error) {
+	manifests, err := readManifests(ctx, drive.NewClient(h.transport), h.inventory)
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoints after a fork: %w", err)
+	}
+	for _, manifest := range manifests {
+		for _, base := range h.findBases(manifest.Span) {
+			if manifest.Store == h.schema.Store {
+				h.leaderships[base].addCheckpoint(manifest)
+			}
+		}
+	}
+	h.forks = judgeForks(h.leaderships)
+	kept := selectManifests(slices.DeleteFunc(manifests, h.forks.isCheckpointDiscarded), h.schema.Store, h.inventory)
+	for _, base := range h.bases {
+		isInDoubt := h.forks.isSurvivorInDoubt(base, h.leaderships[base])
+		if !isInDoubt && (base.Checkpoint == nil || !h.forks.isCheckpointDiscarded(base.Checkpoint)) {
+			bases = append(bases, base)
+			continue
+		}
+		if base.ReplayFromMs != 0 { // The log has the values of deleted rows.
+			bases = append(bases, &recoverypb.Base{Span: base.Span, Checkpoint: &backuppb.Manifest{}, ReplayFromMs: base.ReplayFromMs})
+			continue
+		}
+		replacements, err := assignBases([]*backuppb.KeySpan{base.Span}, listCheckpointBases(kept))
+		if err != nil || isInDoubt && base.IsTrusted {
+			h.forks.isAmbiguous = true
+			bases = append(bases, base)
+			continue
+		}
+		for _, replacement := range replacements {
+			replacement.ForkVersion, replacement.RequiredPosition = replacement.Checkpoint.ForkVersion, base.RequiredPosition
+			if isInDoubt {
+				replacement.RequiredPosition = cmp.Or(base.RequiredPosition, base.Position)
+			}
+		}
+		bases = append(bases, replacements...)
+	}
+	return bases, nil
+}

@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+)
+
+// testLeadership has written one link, from previous to last.
+type testLeadership struct {
+	previous, first, last uint64
+	startMs               int64
+	extentID              uint64
+	lastDigest            uint32
+	precedingDigests      []uint32
+}
+
+func TestJudgeForks(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The ID of a leadership is its index.
+		leaderships []testLeadership
+		// resumeIndexes has, by the ID of each truncated leadership, the last index that is kept.
+		resumeIndexes map[uint64]uint64
+		isAmbiguous   bool
+	}{
+		"one history with a repeated link and an older extent": {leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 2, lastDigest: 7},
+			{previous: 15, first: 22, last: 30, startMs: 2, extentID: 1, precedingDigests: []uint32{8, 7}},
+		}},
+		"one history with a restart at an earlier time": {leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 1},
+			{previous: 20, first: 21, last: 30, startMs: 1, extentID: 2},
+		}},
+		"a fork with several discarded leaderships": {resumeIndexes: map[uint64]uint64{1: 9, 2: 9}, leaderships: []testLeadership{
+			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
+			{previous: 20, first: 40, last: 50, startMs: 3, extentID: 3},
+			{previous: 9, first: 12, last: 14, startMs: 4, extentID: 5},
+			{previous: 14, first: 15, last: 60, startMs: 5, extentID: 4},
+		}},
+		"a fork that only a digest shows": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1, lastDigest: 7},
+			{previous: 9, first: 13, last: 14, startMs: 2, extentID: 2, precedingDigests: []uint32{7, 8}},
+		}},
+		"a fork whose times and extents disagree": {isAmbiguous: true, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 1},
+			{previous: 9, first: 10, last: 12, startMs: 1, extentID: 2},
+		}},
+		"a later leadership with lower positions and no proof": {isAmbiguous: true, leaderships: []testLeadership{
+			{previous: 39, first: 40, last: 50, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+		}},
+		"a return to the discarded history": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+		}},
+	} {
+		makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
+		table := leadershipTable{}
+		for id, l := range test.leaderships {
+			leadership := &backuppb.Leadership{
+				Id: uint64(id), First: makePosition(l.first), Last: makePosition(l.last), StartMs: l.startMs, LastDigest: l.lastDigest, PrecedingDigests: l.precedingDigests,
+			}
+			table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
+		}
+		verdict := judgeForks(map[*recoverypb.Base]leadershipTable{{}: table})
+		resumeIndexes := map[uint64]uint64{}
+		for id, truncation := range verdict.truncations {
+			resumeIndexes[id] = truncation.successor.getResumePosition().Index
+		}
+		if !maps.Equal(resumeIndexes, test.resumeIndexes) || verdict.isAmbiguous != test.isAmbiguous {
+			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, verdict.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
+		}
+	}
+}

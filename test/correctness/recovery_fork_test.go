@@ -1,0 +1,140 @@
+package correctness
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
+)
+
+// indexFork is a cluster whose index majority serves after a restore from copies. The minority is stopped, and has
+// the discarded history, whose positions are higher.
+type indexFork struct {
+	*fixture
+	majority, minority []int
+	// presentKeys and absentKeys describe the history that is served.
+	presentKeys, absentKeys []string
+}
+
+// newIndexFork calls beforeRestore at the end of the discarded history.
+func newIndexFork(t *testing.T, beforeRestore func(f *fixture)) *indexFork {
+	f := &indexFork{fixture: newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)}
+	sharedKeys := f.putObjects(0, "shared", 2)
+	time.Sleep(maxLostWrites)
+	voters := f.listReplicaHolders(node.IndexStoreDirectory)
+	for _, nodeIndex := range voters {
+		if slices.Contains(f.ListSite(2), nodeIndex) {
+			f.minority = append(f.minority, nodeIndex)
+		} else {
+			f.majority = append(f.majority, nodeIndex)
+		}
+	}
+	f.Kill(voters...)
+	copies := f.copyNodeDisks(f.majority...)
+	f.Start(voters...)
+	f.waitUntilReadable(sharedKeys)
+	f.deleteKeys(sharedKeys[:1])
+	f.absentKeys = f.putObjects(0, "discarded", 30)
+	beforeRestore(f.fixture)
+	time.Sleep(maxLostWrites)
+	f.Crash(voters...)
+	for nodeIndex, disks := range copies {
+		f.ReplaceDisks(nodeIndex, disks)
+	}
+	f.Start(f.majority...)
+	f.waitUntilReadable(sharedKeys)
+	f.absentKeys = append(f.absentKeys, f.deleteKeys(sharedKeys[1:])...)
+	f.presentKeys = append(f.putObjects(0, "kept", 1), sharedKeys[0])
+	time.Sleep(maxLostWrites)
+	return f
+}
+
+func (f *indexFork) requireServedHistory(report recovery.Report) {
+	f.t.Helper()
+	if report.IsLogIncomplete() || report.Index.MayMixHistories {
+		f.t.Errorf("the recovery gave %+v, expected no warning", report.Index)
+	}
+	f.requireKeys(0, f.presentKeys, f.absentKeys)
+}
+
+func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newIndexFork(t, func(f *fixture) {
+			requestTime := time.Now()
+			requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
+			f.WaitUntil(func() error {
+				if !f.hasCheckpoint(backup.IndexStore, requestTime) {
+					return errors.New("the discarded history has no checkpoint")
+				}
+				return nil
+			})
+		})
+		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
+	})
+}
+
+func TestRecoveryRefusesTheSurvivorsOfADiscardedHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newIndexFork(t, func(*fixture) {})
+		f.WipeIndexDisks(f.majority...)
+		f.Start(slices.Concat(f.majority, f.minority)...)
+		if report, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrForkedSurvivor) {
+			t.Fatalf("the recovery gave %+v and the error %v, expected ErrForkedSurvivor", report.Index, err)
+		}
+		f.requireServedHistory(f.loseAndRecoverMetadata(f.minority...))
+	})
+}
+
+func TestRecoveryWarnsOfTrustedSurvivorsOfAFork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newIndexFork(t, func(*fixture) {})
+		f.WipeIndexDisks(f.majority...)
+		f.Start(slices.Concat(f.majority, f.minority)...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.TrustsSingleSurvivor = true
+		report, err := client.Recover(t.Context())
+		if err != nil || !report.Index.MayMixHistories {
+			t.Errorf("the recovery gave %+v and the error %v, expected MayMixHistories", report.Index, err)
+		}
+	})
+}
+
+// The coverage of the minority states that the log has the positions at which the majority writes.
+func TestContradictedReplicasHideNoChangesFromTheLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newIndexFork(t, func(*fixture) {})
+		f.Start(f.minority...)
+		f.waitForCriticalFinding("REPLICA_CONTRADICTED")
+		time.Sleep(3 * maxLostWrites) // The checkpoints of the fork are written.
+		for _, prefix := range []string{"first", "second"} {
+			f.presentKeys = append(f.presentKeys, f.putObjects(0, prefix, 1)...)
+			time.Sleep(maxLostWrites)
+		}
+		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
+	})
+}
+
+func TestUndeleteIgnoresTheDeletionsOfADiscardedHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var since time.Time
+		f := newIndexFork(t, func(f *fixture) {
+			since = time.Now()
+			f.deleteKeys(f.putObjects(0, "temporary", 1))
+		})
+		outcomes, gaps, err := f.undeleteSince(since)
+		if deletedKey := f.absentKeys[len(f.absentKeys)-1]; err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].Key != deletedKey {
+			t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected only %q", outcomes, gaps, err, deletedKey)
+		}
+	})
+}
