@@ -55,7 +55,8 @@ func runMetadataRecovery(t *testing.T, seed uint64) {
 	report, err := client.Recover(ctx)
 	s.cluster.Start(stopped...)
 	workloads.Wait()
-	if err != nil || report.Control == nil || report.Index == nil || len(report.Control.Gaps)+len(report.Index.Gaps) > 0 {
+	if err != nil || report.Control == nil || report.Index == nil || len(report.Control.Gaps)+len(report.Index.Gaps) > 0 ||
+		report.Control.MayMixHistories || report.Index.MayMixHistories {
 		t.Fatalf("FAILURE: recovered control %+v and index %+v with error %v", report.Control, report.Index, err)
 	}
 	if _, err := client.ReleaseHold(ctx); err != nil {
