@@ -19,20 +19,31 @@ under an earlier map, whatever their positions. Starting an incarnation in the r
 
 The test also showed that a gateway could keep routes of the discarded history, and then found no leader for those keys. It now forgets its routes when that version rises.
 
-Three cases remain open. All were reproduced in one process, and no repair was attempted. `undelete` also reads both histories.
+That left three cases, which were reproduced in one process: a recovery before those checkpoints, a discarded history of control with higher map versions,
+and a minority that was emptied without a contradiction. All depended on control to record the fork, so the evidence is now in the log itself.
 
-- A recovery before those checkpoints mixes the histories. It warns if a base is older than the fork version of the map. It cannot if control is restored from a log that lacks that version.
-- A recovery of control replays a discarded history with a higher map version and generation. It warns if a change follows the checkpoint by position and precedes it by 5 s,
-  or if another checkpoint has a later fork version. Times do not decide what is replayed, because clocks can be wrong. With 900 more map changes and no replaced voter it did not reproduce.
-  If voters of the majority were replaced in the discarded history, they were contradicted too, and the runbook then starts an incarnation.
-- If the minority is emptied before control hears of a contradiction, no fork is recorded, and a recovery replays its history without a warning. In one setup, with 50 more map changes before
-  its voters were replaced, a running minority was not contradicted: after 30 s, health showed only `VOTER_DOWN` and `REPLICA_UNVERIFIED`. The cause of that is unknown.
+- Each link and manifest names the leadership that wrote it. In one history, the leaderships of a key have disjoint positions and equal history digests, so a violation proves a fork without clocks.
+  The ID is random, because restored voters repeat terms. Change digests would not suffice: they cannot show a later history without writes.
+- After that proof, a leadership truncates those that precede it both by time and by extent IDs. A restored voter has restarted, so its extents are newer.
+  The node that restores the keys decides this from the log that it reads anyway, and replaces a discarded checkpoint. `undelete` uses the same code.
+- Surviving replicas can hold either history. They are refused unless the log reaches their position, or only the later history has reached their generation.
+- A contradicted replica still sent its coverage, so its leader omitted the changes up to the discarded positions from the log. Only verified replicas now send theirs.
+
+What remains:
+
+- If the two orders disagree, or a later leadership has lower positions without a proof, as after the retention has deleted the start of the fork, `recover` only warns. The second
+  case leaves the same records as one history whose clock stepped back between two elections, so times alone discard nothing. It also warns if the discarded voters have served again.
+- It cannot see a fork below cluster version 5, or one whose discarded history ends over 16 entries before the first leadership that the other has logged. That takes a
+  first leader that is replaced within 2 s, and has committed more entries than the whole discarded history of its range. Listing the digests of all unlogged entries was not attempted.
+- A running minority whose voters were replaced in the discarded history was not contradicted in one setup: health showed only `VOTER_DOWN` and `REPLICA_UNVERIFIED`.
+  The cause is unknown. A recovery no longer depends on the contradiction.
 
 ## Test
 
-`TestRecoveryIgnoresTheLogOfAContradictedMinority`. Expected to fail, but requiring the warning: `TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory` and
-`TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions`. `TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction` is expected to fail too.
+`TestRecoveryIgnoresTheLogOfAContradictedMinority`, `TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory`, `TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions`,
+`TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction`, those of `test/correctness/recovery_fork_test.go`, and `TestJudgeForks`. `TestForkBeforeALongUnloggedTermIsNoticed` is expected to fail.
 
 ## Cost
 
-Two checkpoints of every group per contradiction. It needs cluster version 5.
+Two checkpoints of every group per contradiction. About 130 bytes and a second copy of the span in each link, before compression, and one allocation for each batch that a leader applies.
+A log with a fork is read twice, and its survivors can be refused while it is retained. It needs cluster version 5.

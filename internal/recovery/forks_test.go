@@ -2,10 +2,12 @@ package recovery
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // testLeadership has written one link, from previous to last.
@@ -15,6 +17,18 @@ type testLeadership struct {
 	extentID              uint64
 	lastDigest            uint32
 	precedingDigests      []uint32
+}
+
+func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
+	makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
+	table := leadershipTable{}
+	for id, l := range leaderships {
+		leadership := &backuppb.Leadership{
+			Id: uint64(id), First: makePosition(l.first), Last: makePosition(l.last), StartMs: l.startMs, LastDigest: l.lastDigest, PrecedingDigests: l.precedingDigests,
+		}
+		table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
+	}
+	return judgeForks(map[*recoverypb.Base]leadershipTable{{}: table})
 }
 
 func TestJudgeForks(t *testing.T) {
@@ -58,15 +72,7 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
 		}},
 	} {
-		makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
-		table := leadershipTable{}
-		for id, l := range test.leaderships {
-			leadership := &backuppb.Leadership{
-				Id: uint64(id), First: makePosition(l.first), Last: makePosition(l.last), StartMs: l.startMs, LastDigest: l.lastDigest, PrecedingDigests: l.precedingDigests,
-			}
-			table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
-		}
-		verdict := judgeForks(map[*recoverypb.Base]leadershipTable{{}: table})
+		verdict := judgeTestLeaderships(test.leaderships...)
 		resumeIndexes := map[uint64]uint64{}
 		for id, truncation := range verdict.truncations {
 			resumeIndexes[id] = truncation.successor.getResumePosition().Index
@@ -74,5 +80,17 @@ func TestJudgeForks(t *testing.T) {
 		if !maps.Equal(resumeIndexes, test.resumeIndexes) || verdict.isAmbiguous != test.isAmbiguous {
 			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, verdict.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
 		}
+	}
+}
+
+// The second history has entries 10 to 29 from a leader that has logged nothing.
+func TestForkBeforeALongUnloggedTermIsNoticed(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the fork is neither truncated nor reported`})
+	verdict := judgeTestLeaderships(
+		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1, lastDigest: 7},
+		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, precedingDigests: slices.Repeat([]uint32{8}, 16)},
+	)
+	if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
+		t.Error("the fork is neither truncated nor reported")
 	}
 }

@@ -27,7 +27,6 @@ import (
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // No extent is allocated after the copies, so the data drives do not reveal the rollback.
