@@ -26,6 +26,7 @@ and a minority that was emptied without a contradiction. All depended on control
   The ID is random, because restored voters repeat terms. Change digests would not suffice: they cannot show a later history without writes.
 - After that proof, a leadership truncates those that precede it both by time and by extent IDs. A restored voter has restarted, so its extents are newer.
   The node that restores the keys decides this from the log that it reads anyway, and replaces a discarded checkpoint. `undelete` uses the same code.
+  A first version sought the proof only among the keys that the node restored. On real processes, it missed the ranges that the discarded history had split off.
 - Surviving replicas can hold either history. They are refused unless the log reaches their position, or only the later history has reached their generation.
 - A contradicted replica still sent its coverage, so its leader omitted the changes up to the discarded positions from the log. Only verified replicas now send theirs.
 

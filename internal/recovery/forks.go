@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -130,43 +132,51 @@ type forkVerdict struct {
 	isAmbiguous bool
 }
 
-// visitPairs calls visit for each ordered pair of leaderships of one key and incarnation, from that of base on.
-// An operator has chosen the history of a base that ignores the log.
-func (t leadershipTable) visitPairs(base *recoverypb.Base, visit func(r, other *leadershipRecord)) {
-	var records []*leadershipRecord
-	for _, r := range t {
-		if !base.IgnoresLog && getIncarnation(r.First) >= getIncarnation(base.Position) {
-			records = append(records, r)
-		}
-	}
-	for _, r := range records {
-		for _, other := range records {
+// visitPairs calls visit for each ordered pair of leaderships of one key and incarnation.
+func (t leadershipTable) visitPairs(visit func(r, other *leadershipRecord)) {
+	records := slices.SortedFunc(maps.Values(t), func(a, b *leadershipRecord) int { return bytes.Compare(a.Span.GetStart(), b.Span.GetStart()) })
+	for index, r := range records {
+		for _, other := range records[index+1:] {
+			if !r.Span.EndsAfter(other.Span.GetStart()) {
+				break
+			}
 			if r.Id != other.Id && r.ownsKeysOf(other.Span, other.First) {
 				visit(r, other)
+				visit(other, r)
 			}
 		}
 	}
 }
 
-// judgeForks compares the leaderships of each base.
-func judgeForks(tables map[*recoverypb.Base]leadershipTable) forkVerdict {
+// isNeeded reports whether a base has keys of r, and neither ignores its log nor supersedes the messages with mapVersion.
+func (h *history) isNeeded(r *leadershipRecord, mapVersion uint64) bool {
+	return slices.ContainsFunc(h.findBases(r.Span), func(base *recoverypb.Base) bool {
+		return !base.IgnoresLog && getIncarnation(r.First) >= getIncarnation(base.Position) && mapVersion >= base.ForkVersion
+	})
+}
+
+// judgeForks compares the leaderships. The proof can concern other keys than those of the bases, because the children
+// of a split in one history overlap no position of the other.
+func (h *history) judgeForks() forkVerdict {
+	isIncarnationForked := map[uint64]bool{}
+	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
+		if !r.canFollow(other) && !other.canFollow(r) {
+			isIncarnationForked[getIncarnation(r.First)] = true
+		}
+	})
 	v := forkVerdict{truncations: map[uint64]truncation{}}
-	for base, table := range tables {
-		isProven := false
-		table.visitPairs(base, func(r, other *leadershipRecord) { isProven = isProven || !r.canFollow(other) && !other.canFollow(r) })
-		table.visitPairs(base, func(r, other *leadershipRecord) {
-			known, isKnown := v.truncations[other.Id]
-			if isProven && r.isLaterThan(other) && !r.canFollow(other) && (!isKnown || known.successor.First.IsAfter(r.First)) {
-				v.truncations[other.Id] = truncation{other, r}
-			}
-		})
-	}
-	for base, table := range tables {
-		table.visitPairs(base, func(r, other *leadershipRecord) {
-			isSuperseded := min(r.maxMapVersion, other.maxMapVersion) < base.ForkVersion
-			v.isAmbiguous = v.isAmbiguous || !isSuperseded && !v.isSeparated(r, other)
-		})
-	}
+	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
+		if !isIncarnationForked[getIncarnation(r.First)] || !r.isLaterThan(other) || r.canFollow(other) {
+			return
+		}
+		known, isKnown := v.truncations[other.Id]
+		if (!isKnown || known.successor.First.IsAfter(r.First)) && (h.isNeeded(r, math.MaxUint64) || h.isNeeded(other, math.MaxUint64)) {
+			v.truncations[other.Id] = truncation{other, r}
+		}
+	})
+	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
+		v.isAmbiguous = v.isAmbiguous || !v.isSeparated(r, other) && h.isNeeded(r, r.maxMapVersion) && h.isNeeded(other, other.maxMapVersion)
+	})
 	return v
 }
 
@@ -233,6 +243,9 @@ func (v forkVerdict) isSurvivorInDoubt(base *recoverypb.Base, table leadershipTa
 	}
 	var discardedGeneration, keptGeneration uint64
 	for _, r := range table {
+		if !r.ownsKeysOf(base.Span, base.Position) {
+			continue
+		}
 		if _, isTruncated := v.truncations[r.Id]; isTruncated {
 			discardedGeneration = max(discardedGeneration, r.Last.GetGeneration())
 		} else {
@@ -250,16 +263,14 @@ func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoveryp
 		return nil, fmt.Errorf("read the checkpoints after a fork: %w", err)
 	}
 	for _, manifest := range manifests {
-		for _, base := range h.findBases(manifest.Span) {
-			if manifest.Store == h.schema.Store {
-				h.leaderships[base].addCheckpoint(manifest)
-			}
+		if manifest.Store == h.schema.Store {
+			h.leaderships.addCheckpoint(manifest)
 		}
 	}
-	h.forks = judgeForks(h.leaderships)
+	h.forks = h.judgeForks()
 	kept := selectManifests(slices.DeleteFunc(manifests, h.forks.isCheckpointDiscarded), h.schema.Store, h.inventory)
 	for _, base := range h.bases {
-		isInDoubt := h.forks.isSurvivorInDoubt(base, h.leaderships[base])
+		isInDoubt := h.forks.isSurvivorInDoubt(base, h.leaderships)
 		if !isInDoubt && (base.Checkpoint == nil || !h.forks.isCheckpointDiscarded(base.Checkpoint)) {
 			bases = append(bases, base)
 			continue

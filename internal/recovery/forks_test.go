@@ -28,7 +28,7 @@ func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
 		}
 		table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
 	}
-	return judgeForks(map[*recoverypb.Base]leadershipTable{{}: table})
+	return (&history{bases: []*recoverypb.Base{{}}, leaderships: table}).judgeForks()
 }
 
 func TestJudgeForks(t *testing.T) {

@@ -57,7 +57,7 @@ type history struct {
 
 	mutex       sync.Mutex // Guards the following fields while the log is read.
 	links       map[*recoverypb.Base]linkSet
-	leaderships map[*recoverypb.Base]leadershipTable
+	leaderships leadershipTable
 	localRows   map[localRowID]localChange
 	// undecodable has the first such stripe of each extent of the log.
 	undecodable []archive.UndecodableStripe
@@ -91,7 +91,7 @@ func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Bas
 ) error {
 	var forks forkVerdict
 	err := newHistory(reader, bases, listRowSpans, forks).useLog(ctx, filesystem, scratchDirectory, func(h *history) (err error) {
-		if h.forks = judgeForks(h.leaderships); len(h.forks.truncations) == 0 {
+		if h.forks = h.judgeForks(); len(h.forks.truncations) == 0 {
 			return use(h)
 		}
 		bases, err = h.replaceDiscardedBases(ctx)
@@ -107,11 +107,11 @@ func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Bas
 func newHistory(reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span, forks forkVerdict) *history {
 	h := &history{
 		baseReader: reader, bases: bases, forks: forks,
-		links: map[*recoverypb.Base]linkSet{}, leaderships: map[*recoverypb.Base]leadershipTable{}, localRows: map[localRowID]localChange{},
+		links: map[*recoverypb.Base]linkSet{}, leaderships: leadershipTable{}, localRows: map[localRowID]localChange{},
 	}
 	for _, base := range bases {
-		h.links[base], h.leaderships[base] = linkSet{}, leadershipTable{}
-		h.leaderships[base].addCheckpoint(base.Checkpoint)
+		h.links[base] = linkSet{}
+		h.leaderships.addCheckpoint(base.Checkpoint)
 		for _, span := range listRowSpans(base.Span) {
 			h.rowSpans = append(h.rowSpans, baseRowSpan{span, base})
 		}

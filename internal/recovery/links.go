@@ -35,10 +35,10 @@ func (h *history) addLinks(set *backuppb.ChangeSet, extentID uint64) {
 	h.lastLegacyChangeMs = max(h.lastLegacyChangeMs, legacyMs)
 	for _, link := range set.Links {
 		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
+		if link.Leadership != nil {
+			h.leaderships.addLink(link, extentID, set.MapVersion)
+		}
 		for _, base := range h.findBases(link.Span) {
-			if link.Leadership != nil {
-				h.leaderships[base].addLink(link, extentID, set.MapVersion)
-			}
 			if set.MapVersion < base.ForkVersion {
 				continue
 			}

@@ -21,8 +21,8 @@ type indexFork struct {
 	presentKeys, absentKeys []string
 }
 
-// newIndexFork calls beforeRestore at the end of the discarded history.
-func newIndexFork(t *testing.T, beforeRestore func(f *fixture)) *indexFork {
+// newIndexFork calls beforeWrites at the start of the discarded history.
+func newIndexFork(t *testing.T, beforeWrites func(f *fixture)) *indexFork {
 	f := &indexFork{fixture: newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)}
 	sharedKeys := f.putObjects(0, "shared", 2)
 	time.Sleep(maxLostWrites)
@@ -38,15 +38,17 @@ func newIndexFork(t *testing.T, beforeRestore func(f *fixture)) *indexFork {
 	copies := f.copyNodeDisks(f.majority...)
 	f.Start(voters...)
 	f.waitUntilReadable(sharedKeys)
+	beforeWrites(f.fixture)
 	f.deleteKeys(sharedKeys[:1])
 	f.absentKeys = f.putObjects(0, "discarded", 30)
-	beforeRestore(f.fixture)
 	time.Sleep(maxLostWrites)
 	f.Crash(voters...)
 	for nodeIndex, disks := range copies {
 		f.ReplaceDisks(nodeIndex, disks)
 	}
-	f.Start(f.majority...)
+	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
+	f.Kill(others...) // They have cached the routes of the discarded history.
+	f.Start(slices.Concat(others, f.majority)...)
 	f.waitUntilReadable(sharedKeys)
 	f.absentKeys = append(f.absentKeys, f.deleteKeys(sharedKeys[1:])...)
 	f.presentKeys = append(f.putObjects(0, "kept", 1), sharedKeys[0])
@@ -66,6 +68,7 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newIndexFork(t, func(f *fixture) {
+			f.splitAt("a", "e", "l")
 			requestTime := time.Now()
 			requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
 			f.WaitUntil(func() error {
@@ -82,7 +85,7 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 func TestRecoveryRefusesTheSurvivorsOfADiscardedHistory(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, func(*fixture) {})
+		f := newIndexFork(t, func(f *fixture) { f.splitAt("a", "e", "l") })
 		f.WipeIndexDisks(f.majority...)
 		f.Start(slices.Concat(f.majority, f.minority)...)
 		if report, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrForkedSurvivor) {
