@@ -13,11 +13,11 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/state"
 )
 
-// Every node caches every key, so their number and size are limited.
+// Every node caches every key, so their size is limited.
 const (
-	maxActiveKeys      = 10_000
 	maxScopesPerKey    = 100
 	maxScopeFieldBytes = 1024
 )
@@ -117,8 +117,8 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 		if err != nil {
 			return nil, err
 		}
-		if countActiveKeys(m) >= maxActiveKeys {
-			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, maxActiveKeys)
+		if state.CountActiveKeys(m) >= state.MaxActiveKeys {
+			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, state.MaxActiveKeys)
 		}
 		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
 		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, nil
@@ -126,16 +126,6 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 	described := describeKey(s.Control.Map().AccessKeys[credentials.AccessKey])
 	described.Secret = credentials.SecretKey
 	return described, err
-}
-
-func countActiveKeys(m *cluster.Map) int {
-	activeCount := 0
-	for _, key := range m.AccessKeys {
-		if !key.Revoked {
-			activeCount++
-		}
-	}
-	return activeCount
 }
 
 func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {

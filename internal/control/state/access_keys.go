@@ -2,12 +2,16 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/release"
 )
+
+// MaxActiveKeys limits the access keys that are not revoked, because every node caches them.
+const MaxActiveKeys = 10_000
 
 // maxScopeBytes limits the encoded scopes of all access keys. With maxBucketBytes, it leaves 12 MiB of the map's
 // message for the keys' other fields and the topology.
@@ -17,6 +21,26 @@ const maxScopeBytes = 20 << 20
 func checkRequester(current *cluster.Map, requesterKeyID string) *controlpb.Result {
 	if requesterKeyID != "" && !current.IsKeyActive(requesterKeyID) {
 		return reject(controlpb.Result_MAP_CONFLICT, "access key %s is revoked", requesterKeyID)
+	}
+	return nil
+}
+
+// CountActiveKeys returns the number of access keys that are not revoked.
+func CountActiveKeys(m *cluster.Map) int {
+	activeCount := 0
+	for _, key := range m.AccessKeys {
+		if !key.Revoked {
+			activeCount++
+		}
+	}
+	return activeCount
+}
+
+// checkKeyCount rejects an administrator's new key if concurrent changes have reached MaxActiveKeys since it was built.
+func checkKeyCount(current *cluster.Map, change *clusterpb.MapUpdate) *controlpb.Result {
+	isNew := func(key *clusterpb.AccessKey) bool { return current.AccessKeys[key.Id] == nil }
+	if change.RequesterKeyId != "" && slices.ContainsFunc(change.AccessKeys, isNew) && CountActiveKeys(current) >= MaxActiveKeys {
+		return reject(controlpb.Result_MAP_CONFLICT, "the cluster has %d active keys", MaxActiveKeys)
 	}
 	return nil
 }

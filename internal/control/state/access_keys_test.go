@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -40,4 +41,16 @@ func TestScopesCannotMakeTheMapExceedOneMessage(t *testing.T) {
 	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
 	s.expectCode(controlpb.Result_OK, buildKey("second", 5<<20))
 	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "root", Admin: true}, ""))
+}
+
+func TestNewKeyConflictsWithTheOneThatReachedTheLimit(t *testing.T) {
+	s, change := newSmallStore(t), &clusterpb.MapUpdate{}
+	for index := range MaxActiveKeys - 1 - CountActiveKeys(s.workingMap) {
+		change.AccessKeys = append(change.AccessKeys, &clusterpb.AccessKey{Id: fmt.Sprint(index)})
+	}
+	s.check(s.storeMapChange(s, change))
+	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "last"}, "0"))
+	s.expectCode(controlpb.Result_MAP_CONFLICT, s.buildKeyChange(&clusterpb.AccessKey{Id: "excess"}, "0"))
+	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "last", Revoked: true}, "0"))
+	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "excess"}, "0"))
 }

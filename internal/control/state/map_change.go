@@ -37,6 +37,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
 		checkRequester(current, change.RequesterKeyId),
 		checkScopes(current, change.AccessKeys),
+		checkKeyCount(current, change),
 		checkHeader(current.Header, change.Header, current.Version),
 		checkClusterVersion(current, change),
 		checkGroups(current, change.Groups),
