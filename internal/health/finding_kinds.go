@@ -90,7 +90,7 @@ var (
 	recoveryUnfinished = defineKind("RECOVERY_UNFINISHED", critical, "a metadata recovery has not finished, so PUTs or deletions of buckets fail",
 		"Wait for 'tristore admin recover --confirm', or repeat it.")
 	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",
-		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")
+		"It ends unaided after a restart or an upgrade. If it persists, restore control and a writable placement group, and read the nodes' logs.")
 	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
 		"Raise scrub_bytes_per_second or scrub_period.")
 	erasureOverdue = defineKind("ERASURE_OVERDUE", warning, "deleted objects may have remained on drives for longer than erasure_period",

@@ -72,6 +72,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		s.addErasureFindings(&findings)
 		s.addRecoveryFindings(&findings)
 	}
+	s.addRecoveryLagFindings(&findings)
 	// "critical" sorts before "warning".
 	slices.SortStableFunc(findings, func(a, b adminapi.Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
 	return findings

@@ -44,6 +44,12 @@ func (s *Snapshot) addRecoveryFindings(findings *findingList) {
 	findings.addIf(s.Header.HasUnreconciledBuckets, recoveryUnfinished, "the buckets are not reconciled")
 	for _, node := range s.listSortedNodes() {
 		findings.addIf(!node.Down && s.heartbeats[node.Id].GetHasRecoveryFence(), recoveryUnfinished, "%s: its drives are fenced", node.Name)
+	}
+}
+
+// addRecoveryLagFindings needs no control leader, without which a store can open no further extent for its log.
+func (s *Snapshot) addRecoveryLagFindings(findings *findingList) {
+	for _, node := range s.listSortedNodes() {
 		lag := s.getRecoveryLag(node)
 		findings.addIf(lag > cluster.MaxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
 	}
