@@ -129,24 +129,24 @@ func (a *recoveryAccess) listInventory(ctx context.Context, request *drivepb.Inv
 		if err != nil || request.DriveId != 0 && request.DriveId != loaded.driveID {
 			continue
 		}
-		files, err := selectShardFiles(filesystem, request)
+		files, counts, err := selectShardFiles(filesystem, request)
 		if err != nil {
 			continue
 		}
 		a.listedDrives.Store(loaded.driveID, filesystem)
 		inventory.Drives = append(inventory.Drives,
-			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: files})
+			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: files, SlotFileCounts: counts})
 	}
 	return inventory, nil
 }
 
-func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile, err error) {
+func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile, counts []*drivepb.SlotFileCount, err error) {
 	if len(request.Kinds) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	groups, err := filesystem.ListNames(shardsDirectory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, group := range groups {
 		groupID, err := strconv.ParseUint(group, 10, 32)
@@ -155,17 +155,24 @@ func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) 
 		}
 		names, err := filesystem.ListNames(formatGroupDirectory(uint32(groupID)))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, nil, err
 		}
+		countsBySlot := map[uint32]uint64{}
 		for _, name := range names {
 			key, isValid := parseShardFileName(uint32(groupID), name)
+			if isValid {
+				countsBySlot[uint32(key.slot)]++
+			}
 			isSelected := slices.Contains(request.Kinds, uint32(cluster.GetExtentKind(key.extentID)))
 			if isValid && isSelected && cluster.GetExtentSequence(key.extentID) > request.AfterSequence {
 				files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot)})
 			}
 		}
+		for slot, count := range countsBySlot {
+			counts = append(counts, &drivepb.SlotFileCount{GroupId: uint32(groupID), Slot: slot, FileCount: count})
+		}
 	}
-	return files, nil
+	return files, counts, nil
 }
 
 func (a *recoveryAccess) readBlocks(ctx context.Context, request *drivepb.ShardRequest, _ rpc.Payload) (*rpc.Empty, rpc.Payload, error) {

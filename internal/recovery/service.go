@@ -336,9 +336,10 @@ func (r *restoration) finishControl(ctx context.Context, batch *replication.Batc
 		Incarnation:  replication.GetIncarnation(r.request.Template.Generation),
 		Hold:         holdReason,
 		StorageNodes: r.request.StorageNodes,
-		ListNewerExtents: func(afterSequence uint64) (map[uint64][]drive.Shard, error) {
+		NewestGroups: r.request.PlacementGroups,
+		ListNewerExtents: func(afterSequence uint64) (state.DriveListing, error) {
 			inventory, err := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
-			return inventory.Shards, err
+			return state.DriveListing{FilesByExtent: inventory.Shards, SlotFileCounts: inventory.SlotFileCounts}, err
 		},
 	}
 	if err := r.checkAccessKeys(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -59,16 +60,26 @@ func ReadArchivedExtent(extentID uint64, getValue func(key []byte) ([]byte, erro
 	return row, nil
 }
 
+// DriveListing describes the shard files of the drives that have answered.
+type DriveListing struct {
+	// FilesByExtent holds those of the selected extents.
+	FilesByExtent map[uint64][]drive.Shard
+	// SlotFileCounts covers all extents, and has an entry for each of the drives.
+	SlotFileCounts map[drive.Address][]*drivepb.SlotFileCount
+}
+
 // Recovery completes the rows that a metadata recovery has restored.
 type Recovery struct {
 	// Incarnation and Hold are the arguments of BeginIncarnation.
 	Incarnation uint64
 	Hold        string
-	// ListNewerExtents returns the shard files of the extents with a sequence number above afterSequence, by extent ID.
+	// ListNewerExtents selects the extents with a sequence number above afterSequence.
 	// It fails if too few drives of a group answer, because a missed extent would later be deleted.
-	ListNewerExtents func(afterSequence uint64) (map[uint64][]drive.Shard, error)
+	ListNewerExtents func(afterSequence uint64) (DriveListing, error)
 	// StorageNodes are those of the cluster file that ListNewerExtents asks.
 	StorageNodes []*clusterpb.Node
+	// NewestGroups are the last that the log has. They can be newer than the rows, which may ignore the log or end at a gap.
+	NewestGroups []*clusterpb.Group
 	// AccessKeys replace the restored ones with the same IDs.
 	AccessKeys []*clusterpb.AccessKey
 }
@@ -111,10 +122,14 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 }
 
 func (m *Machine) restoreLostExtents(writer Writer, recovery Recovery, epoch uint64) error {
-	filesByExtent, err := recovery.ListNewerExtents(m.counters.LastExtentSequence)
+	listing, err := recovery.ListNewerExtents(m.counters.LastExtentSequence)
 	if err != nil {
 		return fmt.Errorf("list the extents that were allocated after the recovery point: %w", err)
 	}
+	if err := m.restoreLostMoves(writer, listing.SlotFileCounts, recovery); err != nil {
+		return err
+	}
+	filesByExtent := listing.FilesByExtent
 	replacedSlots, err := m.restoreLostGroups(writer, slices.Concat(slices.Collect(maps.Values(filesByExtent))...), recovery.StorageNodes)
 	if err != nil {
 		return err

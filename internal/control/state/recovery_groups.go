@@ -18,26 +18,14 @@ import (
 // of which no file was found, and which got another drive.
 func (m *Machine) restoreLostGroups(writer Writer, files []drive.Shard, storageNodes []*clusterpb.Node) (map[uint32]erasure.SlotSet, error) {
 	filesByGroup := map[uint32][]drive.Shard{}
-	lostDrives := map[uint64]*clusterpb.Drive{}
-	isNodeLost := map[uint32]bool{}
+	var holders []drive.Address
 	for _, file := range files {
-		groupID := cluster.ExtentGroupID(file.ExtentID)
-		if m.workingMap.Groups[groupID] != nil {
-			continue
-		}
-		filesByGroup[groupID] = append(filesByGroup[groupID], file)
-		if m.workingMap.Drives[file.DriveID] == nil { // The node's first heartbeat completes the entity.
-			lostDrives[file.DriveID] = &clusterpb.Drive{Id: file.DriveID, NodeId: file.NodeID}
-			isNodeLost[file.NodeID] = m.workingMap.Nodes[file.NodeID] == nil
+		if groupID := cluster.ExtentGroupID(file.ExtentID); m.workingMap.Groups[groupID] == nil {
+			filesByGroup[groupID] = append(filesByGroup[groupID], file)
+			holders = append(holders, file.Address)
 		}
 	}
-	registrations := &clusterpb.MapUpdate{Drives: slices.Collect(maps.Values(lostDrives))}
-	for _, node := range storageNodes {
-		if isNodeLost[node.Id] {
-			registrations.Nodes = append(registrations.Nodes, node.CloneVT())
-		}
-	}
-	if err := m.storeMapChange(writer, registrations); err != nil {
+	if err := m.registerLostDrives(writer, holders, storageNodes); err != nil {
 		return nil, err
 	}
 	creations := &clusterpb.MapUpdate{}
@@ -54,6 +42,25 @@ func (m *Machine) restoreLostGroups(writer Writer, files []drive.Shard, storageN
 		creations.Groups = append(creations.Groups, group)
 	}
 	return replacedSlots, m.storeMapChange(writer, creations)
+}
+
+// registerLostDrives adds those of addresses that the map lacks, with their nodes.
+func (m *Machine) registerLostDrives(writer Writer, addresses []drive.Address, storageNodes []*clusterpb.Node) error {
+	lostDrives := map[uint64]*clusterpb.Drive{}
+	isNodeLost := map[uint32]bool{}
+	for _, address := range addresses {
+		if m.workingMap.Drives[address.DriveID] == nil { // The node's first heartbeat completes the entity.
+			lostDrives[address.DriveID] = &clusterpb.Drive{Id: address.DriveID, NodeId: address.NodeID}
+			isNodeLost[address.NodeID] = m.workingMap.Nodes[address.NodeID] == nil
+		}
+	}
+	registrations := &clusterpb.MapUpdate{Drives: slices.Collect(maps.Values(lostDrives))}
+	for _, node := range storageNodes {
+		if isNodeLost[node.Id] {
+			registrations.Nodes = append(registrations.Nodes, node.CloneVT())
+		}
+	}
+	return m.storeMapChange(writer, registrations)
 }
 
 // inferGroup gives each slot the drive that has the most of its files, or zero.

@@ -128,12 +128,13 @@ func (x *Inventory) GetDrives() []*DriveInventory {
 }
 
 type DriveInventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DriveId       uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Files         []*ShardFile           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DriveId        uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
+	ClusterId      uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Files          []*ShardFile           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	SlotFileCounts []*SlotFileCount       `protobuf:"bytes,4,rep,name=slot_file_counts,json=slotFileCounts,proto3" json:"slot_file_counts,omitempty"` // They include the files that are not selected. Release 0.3.0 sends none.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DriveInventory) Reset() {
@@ -187,6 +188,74 @@ func (x *DriveInventory) GetFiles() []*ShardFile {
 	return nil
 }
 
+func (x *DriveInventory) GetSlotFileCounts() []*SlotFileCount {
+	if x != nil {
+		return x.SlotFileCounts
+	}
+	return nil
+}
+
+// SlotFileCount is the number of shard files that a drive has for one slot of a placement group.
+type SlotFileCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	FileCount     uint64                 `protobuf:"varint,3,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotFileCount) Reset() {
+	*x = SlotFileCount{}
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotFileCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotFileCount) ProtoMessage() {}
+
+func (x *SlotFileCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotFileCount.ProtoReflect.Descriptor instead.
+func (*SlotFileCount) Descriptor() ([]byte, []int) {
+	return file_internal_drive_drivepb_inventory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlotFileCount) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *SlotFileCount) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SlotFileCount) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
 var File_internal_drive_drivepb_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_drive_drivepb_inventory_proto_rawDesc = "" +
@@ -197,12 +266,18 @@ const file_internal_drive_drivepb_inventory_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x19\n" +
 	"\bdrive_id\x18\x03 \x01(\x06R\adriveId\"C\n" +
 	"\tInventory\x126\n" +
-	"\x06drives\x18\x01 \x03(\v2\x1e.tristore.drive.DriveInventoryR\x06drives\"{\n" +
+	"\x06drives\x18\x01 \x03(\v2\x1e.tristore.drive.DriveInventoryR\x06drives\"\xc4\x01\n" +
 	"\x0eDriveInventory\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12/\n" +
-	"\x05files\x18\x03 \x03(\v2\x19.tristore.drive.ShardFileR\x05filesB5Z3github.com/tristore/tristore/internal/drive/drivepbb\x06proto3"
+	"\x05files\x18\x03 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\x12G\n" +
+	"\x10slot_file_counts\x18\x04 \x03(\v2\x1d.tristore.drive.SlotFileCountR\x0eslotFileCounts\"]\n" +
+	"\rSlotFileCount\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x03 \x01(\x04R\tfileCountB5Z3github.com/tristore/tristore/internal/drive/drivepbb\x06proto3"
 
 var (
 	file_internal_drive_drivepb_inventory_proto_rawDescOnce sync.Once
@@ -216,21 +291,23 @@ func file_internal_drive_drivepb_inventory_proto_rawDescGZIP() []byte {
 	return file_internal_drive_drivepb_inventory_proto_rawDescData
 }
 
-var file_internal_drive_drivepb_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_drive_drivepb_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_drive_drivepb_inventory_proto_goTypes = []any{
 	(*InventoryRequest)(nil), // 0: tristore.drive.InventoryRequest
 	(*Inventory)(nil),        // 1: tristore.drive.Inventory
 	(*DriveInventory)(nil),   // 2: tristore.drive.DriveInventory
-	(*ShardFile)(nil),        // 3: tristore.drive.ShardFile
+	(*SlotFileCount)(nil),    // 3: tristore.drive.SlotFileCount
+	(*ShardFile)(nil),        // 4: tristore.drive.ShardFile
 }
 var file_internal_drive_drivepb_inventory_proto_depIdxs = []int32{
 	2, // 0: tristore.drive.Inventory.drives:type_name -> tristore.drive.DriveInventory
-	3, // 1: tristore.drive.DriveInventory.files:type_name -> tristore.drive.ShardFile
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: tristore.drive.DriveInventory.files:type_name -> tristore.drive.ShardFile
+	3, // 2: tristore.drive.DriveInventory.slot_file_counts:type_name -> tristore.drive.SlotFileCount
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_drive_drivepb_inventory_proto_init() }
@@ -245,7 +322,7 @@ func file_internal_drive_drivepb_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_drive_drivepb_inventory_proto_rawDesc), len(file_internal_drive_drivepb_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

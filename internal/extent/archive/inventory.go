@@ -33,6 +33,8 @@ type Inventory struct {
 	Shards map[uint64][]drive.Shard
 	// DriveIDs holds the drives that were listed.
 	DriveIDs map[uint64]bool
+	// SlotFileCounts has an entry for each listed drive. It needs release.Release040.
+	SlotFileCounts map[drive.Address][]*drivepb.SlotFileCount
 }
 
 // ListInventory asks the storage nodes for their files of the given kinds, on the drives of clusterID, whose
@@ -52,7 +54,7 @@ func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, 
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}}
+	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}, SlotFileCounts: map[drive.Address][]*drivepb.SlotFileCount{}}
 	for index, response := range responses {
 		for _, listed := range response {
 			if listed.GetClusterId() != clusterID {
@@ -60,6 +62,7 @@ func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, 
 			}
 			inventory.DriveIDs[listed.DriveId] = true
 			address := drive.Address{NodeID: nodeIDs[index], DriveID: listed.DriveId}
+			inventory.SlotFileCounts[address] = listed.SlotFileCounts
 			for _, file := range listed.Files {
 				shard := drive.Shard{Address: address, ExtentID: file.ExtentId, Slot: int(file.Slot)}
 				inventory.Shards[file.ExtentId] = append(inventory.Shards[file.ExtentId], shard)
