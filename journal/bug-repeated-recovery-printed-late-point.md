@@ -17,6 +17,7 @@ The second run restores only the remaining ranges, and replaced the header's rec
 Before it restores a range, a run stores the point of the checkpoints and `Header.may_have_log_gaps`. It replaces them with its own results only if no earlier run that awaits the release can have restored a range; otherwise it keeps the earlier point and the flag. A run that inherits the flag prints a warning, and exits with 2.
 
 Reading the log again would not give the first run's point, because more drives may answer by then. The point and the gaps of control are still printed only by the run that restores it.
+The flag also stays set after a run that may have mixed two histories of the index (`TestRecoveryWarnsOfTrustedSurvivorsOfAFork`).
 
 ## Test
 

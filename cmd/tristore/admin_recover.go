@@ -201,7 +201,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 
 func printRecoveryWarnings(output io.Writer, report recovery.Report) {
 	if report.MayOmitGaps {
-		fmt.Fprintln(output, "WARNING: an earlier run was interrupted or found the log incomplete. Its gaps are not listed here, so any write after the recovery point may be lost.")
+		fmt.Fprintln(output, "WARNING: an earlier run was interrupted, found the log incomplete, or may have mixed two histories. Its warnings still hold, and any write after the recovery point may be lost.")
 	}
 	if report.LostBucketCount > len(report.RestoredBuckets) {
 		fmt.Fprintf(output, "WARNING: the index has objects of %d buckets that control lacks. They cannot be read.\n", report.LostBucketCount)

@@ -432,7 +432,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 		if header.RecoveryHold == "" || header.RecoveryIncarnation != job.incarnation { // A concurrent command has continued.
 			return
 		}
-		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete())
+		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories)
 		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry.
 			header.RecoveryPointMs = result.Point.UnixMilli()
 		}

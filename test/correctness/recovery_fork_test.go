@@ -108,6 +108,9 @@ func TestRecoveryWarnsOfTrustedSurvivorsOfAFork(t *testing.T) {
 		if err != nil || !report.Index.MayMixHistories {
 			t.Errorf("the recovery gave %+v and the error %v, expected MayMixHistories", report.Index, err)
 		}
+		if report, err = client.Recover(t.Context()); err != nil || !report.MayOmitGaps {
+			t.Errorf("the repeated recovery gave %+v and the error %v, expected MayOmitGaps", report, err)
+		}
 	})
 }
 
