@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -24,7 +25,8 @@ import (
 //     prove a fork, whatever the clocks. Nothing is discarded without that proof.
 //  2. A leadership is later than another if both its start time and its extents are. A restored voter has restarted,
 //     so it writes to extents that were allocated after those of the discarded history.
-//  3. A later leadership discards what the earlier ones have written from its own start on.
+//  3. A later leadership discards what the earlier ones have written from its own start on. The roles are reversed
+//     if the voters of an earlier one have returned, and have continued it last.
 //  4. Any other disagreement between that order and the positions is reported as ambiguous.
 
 // ErrForkedSurvivor reports surviving replicas whose history is unknown.
@@ -98,13 +100,28 @@ func (r *leadershipRecord) isLaterThan(other *leadershipRecord) bool {
 	return r.minStartMs > other.maxStartMs && r.minExtentSequence > other.maxExtentSequence
 }
 
+// findPrecedingDigest returns the digest that the log of r had at the last position of other, or zero if it is unknown.
+func (r *leadershipRecord) findPrecedingDigest(other *backuppb.Leadership) uint32 {
+	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() {
+		return 0
+	}
+	if offset := r.First.GetIndex() - 1 - other.Last.GetIndex(); offset < uint64(len(r.PrecedingDigests)) {
+		return r.PrecedingDigests[offset]
+	}
+	return 0
+}
+
 // hasOtherDigest reports whether the log of r had another entry at the last position of other.
 func (r *leadershipRecord) hasOtherDigest(other *backuppb.Leadership) bool {
-	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() {
-		return false
-	}
-	offset := r.First.GetIndex() - 1 - other.Last.GetIndex()
-	return offset < uint64(len(r.PrecedingDigests)) && r.PrecedingDigests[offset] != 0 && other.LastDigest != 0 && r.PrecedingDigests[offset] != other.LastDigest
+	digest := r.findPrecedingDigest(other)
+	return digest != 0 && other.LastDigest != 0 && digest != other.LastDigest
+}
+
+// isContinuationOf reports whether r has the last entry of other in its log, or links to the last change that other has written.
+func (r *leadershipRecord) isContinuationOf(other *leadershipRecord) bool {
+	hasLastEntry := other.LastDigest != 0 && r.findPrecedingDigest(other.Leadership) == other.LastDigest
+	hasLastChange := !other.First.IsAfter(other.lastLinked) && r.firstPrevious.Compare(other.lastLinked) == 0
+	return r.canFollow(other) && (hasLastEntry || hasLastChange)
 }
 
 // canFollow reports whether one history can have r after other.
@@ -148,6 +165,32 @@ func (t leadershipTable) visitPairs(visit func(r, other *leadershipRecord)) {
 	}
 }
 
+// findLastContinuations returns, by ID, the latest leadership that continues each one, directly or not, or else itself.
+func (t leadershipTable) findLastContinuations() map[uint64]*leadershipRecord {
+	last := map[uint64]*leadershipRecord{}
+	for _, r := range t {
+		if known := last[r.Id]; known == nil || r.Last.IsAfter(known.Last) {
+			last[r.Id] = r
+		}
+	}
+	type continuation struct{ id, predecessorID uint64 }
+	var continuations []continuation
+	t.visitPairs(func(r, other *leadershipRecord) {
+		if r.isContinuationOf(other) {
+			continuations = append(continuations, continuation{r.Id, other.Id})
+		}
+	})
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for _, c := range continuations {
+			if last[c.id].isLaterThan(last[c.predecessorID]) {
+				last[c.predecessorID], isChanged = last[c.id], true
+			}
+		}
+	}
+	return last
+}
+
 // isNeeded reports whether a base has keys of r, and neither ignores its log nor supersedes the messages with mapVersion.
 func (h *history) isNeeded(r *leadershipRecord, mapVersion uint64) bool {
 	return slices.ContainsFunc(h.findBases(r.Span), func(base *recoverypb.Base) bool {
@@ -165,9 +208,13 @@ func (h *history) judgeForks() forkVerdict {
 		}
 	})
 	v := forkVerdict{truncations: map[uint64]truncation{}}
+	findLastContinuations := sync.OnceValue(h.leaderships.findLastContinuations)
 	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
 		if !isIncarnationForked[getIncarnation(r.First)] || !r.isLaterThan(other) || r.canFollow(other) {
 			return
+		}
+		if last := findLastContinuations(); last[other.Id].isLaterThan(last[r.Id]) {
+			r, other = other, r
 		}
 		known, isKnown := v.truncations[other.Id]
 		if (!isKnown || known.successor.First.IsAfter(r.First)) && (h.isNeeded(r, math.MaxUint64) || h.isNeeded(other, math.MaxUint64)) {

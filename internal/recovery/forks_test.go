@@ -66,9 +66,27 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 39, first: 40, last: 50, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
 		}},
-		"a return to the discarded history": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+		"a return to the discarded history": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+		}},
+		"a return to several leaderships that only digests show": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{3: 9}, leaderships: []testLeadership{
+			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1, lastDigest: 5},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, lastDigest: 6, precedingDigests: []uint32{5}},
+			{previous: 18, first: 21, last: 30, startMs: 3, extentID: 3, lastDigest: 7, precedingDigests: []uint32{6}},
+			{previous: 9, first: 10, last: 60, startMs: 4, extentID: 4, lastDigest: 8, precedingDigests: []uint32{5}},
+			{previous: 28, first: 31, last: 40, startMs: 5, extentID: 5, precedingDigests: []uint32{7}},
+		}},
+		"a second return": {resumeIndexes: map[uint64]uint64{0: 9, 2: 12}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+			{previous: 12, first: 13, last: 14, startMs: 4, extentID: 4},
+		}},
+		"two histories whose links end at one position": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
 			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
 		}},
 	} {

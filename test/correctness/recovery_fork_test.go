@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // indexFork is a cluster whose index majority serves after a restore from copies. The minority is stopped, and has
@@ -80,6 +81,42 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 		})
 		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
 	})
+}
+
+func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
+	t.Parallel()
+	for name, discardedCount := range map[string]int{"idle copies": 0, "copies with higher positions": 40} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+				sharedKeys := f.putObjects(0, "shared", 1)
+				time.Sleep(maxLostWrites)
+				voters := f.listReplicaHolders(node.IndexStoreDirectory)
+				// exchangeDisks restarts the voters from disks, and returns copies of their previous ones.
+				exchangeDisks := func(disks map[int]testcluster.Disks) map[int]testcluster.Disks {
+					time.Sleep(maxLostWrites)
+					f.Kill(voters...)
+					previous := f.copyNodeDisks(voters...)
+					for nodeIndex, replacement := range disks {
+						f.ReplaceDisks(nodeIndex, replacement)
+					}
+					f.Start(voters...)
+					f.waitUntilReadable(sharedKeys)
+					return previous
+				}
+				copies := exchangeDisks(nil)
+				originalKeys := f.putObjects(0, "original", 30)
+				originals := exchangeDisks(copies)
+				discardedKeys := f.putObjects(0, "discarded", discardedCount)
+				exchangeDisks(originals)
+				laterKeys := f.putObjects(0, "later", 1)
+				time.Sleep(maxLostWrites)
+				f.loseAndRecoverMetadata(voters...)
+				f.requireKeys(0, slices.Concat(sharedKeys, originalKeys, laterKeys), discardedKeys)
+			})
+		})
+	}
 }
 
 func TestRecoveryRefusesTheSurvivorsOfADiscardedHistory(t *testing.T) {
