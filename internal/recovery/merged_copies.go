@@ -42,6 +42,7 @@ type orderSearch struct {
 	// order replaces a prefix of the locators. A locator that stays replaces itself.
 	order                           []*indexpb.Relocation
 	remainingOrders, remainingSteps int
+	parts                           *partChecker
 }
 
 // matchByETag returns relocations of all dangling locators of version to records, or none. records are in the order of their
@@ -51,6 +52,7 @@ func matchByETag(version *indexpb.Object, records []format.RecordEntry, isDangli
 		version: version, isDangling: isDangling, readRecord: readRecord, partIndexes: listPartIndexes(version), partVersionIDs: map[int]uint64{},
 		seedMatches: map[*clusterpb.Locator]*indexpb.Relocation{}, candidates: map[uint32][]format.RecordEntry{}, isUsed: map[*clusterpb.Locator]bool{},
 		remainingOrders: int(min(max(maxVerifiedBytes/max(version.Size, 1), 1), maxVerifiedOrders)), remainingSteps: maxSearchSteps,
+		parts: newPartChecker(version, readRecord),
 	}
 	isListed := map[recordSignature]bool{}
 	for _, match := range slices.Backward(matchCopies(version.Locators, records)) { // The longest one remains.
@@ -148,7 +150,7 @@ func (s *orderSearch) tryRecord(start, count int, record format.RecordEntry) boo
 
 func (s *orderSearch) tryRelocation(start int, relocation *indexpb.Relocation) bool {
 	s.order = append(s.order, relocation)
-	if !s.isExhausted() && s.extendOrder(start+len(relocation.OldLocators)) {
+	if !s.isExhausted() && !s.parts.isContradicted(s.order) && s.extendOrder(start+len(relocation.OldLocators)) {
 		return true
 	}
 	s.order = s.order[:len(s.order)-1]

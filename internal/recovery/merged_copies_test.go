@@ -3,10 +3,13 @@ package recovery
 import (
 	"bytes"
 	"crypto/md5"
+	"encoding/binary"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -60,7 +63,9 @@ func newRepackedVersion(partSizes ...int) *repackedVersion {
 // applyRelocations returns the bytes of the version after its relocations, and the number of locators that stay dangling.
 func (v *repackedVersion) applyRelocations() (content []byte, danglingCount int) {
 	readRecord := func(locator *clusterpb.Locator, visit func([]byte)) bool {
-		visit(v.contents[locator])
+		if data := v.contents[locator]; data != nil {
+			visit(data)
+		}
 		return v.contents[locator] != nil
 	}
 	locators := slices.Clone(v.version.Locators)
@@ -104,7 +109,33 @@ func TestMergedRecordWithOtherBytesMovesNoLocator(t *testing.T) {
 	}
 }
 
-// Only the ETag of the whole object tells the order of the parts, and eight parts have 40,320 orders.
+func (v *repackedVersion) addPartChecksums() {
+	v.version.ChecksumAlgorithm = uint32(checksum.CRC32)
+	content := v.content
+	for _, part := range v.version.Parts {
+		part.Checksum, content = binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(content[:part.Size])), content[part.Size:]
+	}
+}
+
+func TestPartChecksumsOrderConcurrentPartsThatRelease030Merged(t *testing.T) {
+	for _, partSizes := range [][]int{slices.Repeat([]int{5}, 8), slices.Repeat([]int{8}, 12), {16, 16, 16, 3}} {
+		v := newRepackedVersion(partSizes...)
+		v.addPartChecksums()
+		slices.Reverse(v.records)
+		v.requireRepaired(t)
+	}
+}
+
+func TestMatchingPartChecksumsMoveNoLocatorWithoutTheETag(t *testing.T) {
+	v := newRepackedVersion(8, 8)
+	v.addPartChecksums()
+	v.version.Etag[0]++
+	if _, danglingCount := v.applyRelocations(); danglingCount != len(v.version.Locators) {
+		t.Errorf("the relocations leave %d of %d locators dangling, expected all", danglingCount, len(v.version.Locators))
+	}
+}
+
+// Without checksums, only the ETag of the whole object tells the order of the parts, and eight parts have 40,320 orders.
 func TestCopiesMatchConcurrentPartsThatRelease030Merged(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the relocations leave 40 of 40 locators dangling`})
 	v := newRepackedVersion(slices.Repeat([]int{5}, 8)...)
