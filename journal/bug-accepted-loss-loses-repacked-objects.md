@@ -24,14 +24,17 @@ undecided extents too, and a warning remains if keys still refer to them.
 A record that 0.3.0 has merged has a random seed, and matching by length alone could return wrong bytes under valid checksums. The recovery therefore reads up to 24 orders
 of the records with the right lengths, beginning with that of their extents, and takes one that matches the ETag. That covers all orders of the four merged records of 16 MiB, and parts that were stored in sequence.
 
-It remains open for parts that were stored in another order. A completed object keeps neither the IDs nor the ETags of its parts, so n parts of equal size have n! orders, and only the
-digest of a whole order can be checked. Their optional checksums could place them, which was not tried. Those keys are listed.
+An order ends at the first part whose stored checksum differs, which places parts that were stored in another order. Only the ETag accepts an order. The search ends after about a million steps, and reads at most 4 GiB plus four times the object for checksums.
+
+It remains open beyond those limits, and without checksums. A completed object keeps neither the IDs nor the ETags of its parts, so n parts of equal size have n! orders, and only the
+digest of a whole order can be checked. With eight reversed parts of 5 MiB, 40 of 40 locators stay dangling without checksums, and none with them. Those keys are listed.
 
 If a record has several copies, they are read first. The repacker abandons an output that it cannot read back, and the recovery could choose that one.
 
 ## Test
 
 `TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`. `TestCopiesMatchARecordThatRelease030Merged`, `TestMergedRecordWithOtherBytesMovesNoLocator` and `TestRelocationAvoidsAnUnreadableOutput`.
+`TestPartChecksumsOrderConcurrentPartsThatRelease030Merged`, `TestMatchingPartChecksumsMoveNoLocatorWithoutTheETag`.
 `TestCopiesMatchConcurrentPartsThatRelease030Merged` is expected to fail.
 
 ## Cost

@@ -16,13 +16,22 @@ The copy learned its confirmed time from a read, which found nothing if the obje
 
 The confirmation returns the final time, also if a reader has made it first. A copy that reads a provisional time gets 500.
 
-With three copying clients for each of four keys and 40 ms between sites, 126 of 8,659 reads differed before, and 4 of 8,026 after. Those four took over 0.5 s and had the earlier date, as expected of a read that
-[gives up after eight provisional times](../docs/s3-compatibility.md#time). A copy can also still report the earlier date if its response is lost or late, and the object is replaced before it asks again. No row then has the final time.
+With three copying clients for each of four keys and 40 ms between sites, 126 of 8,659 reads differed before, and 4 of 8,026 after. In a traced run, all 6 that differed were among the 23 reads that had
+given up after eight provisional times. A read now returns an object whose successor has a provisional time of the same second: the floor stayed in that second, so nothing has moved its time. It no longer gives up with a provisional time.
+
+A copy gets 500 if a response is lost and the object is replaced before it asks again, unless the successor has the same second.
 
 ## Test
 
-`TestWriteReportsItsConfirmedTimeAlthoughItIsDeleted`, `TestWriteReportsNoProvisionalTime`.
+`TestWriteReportsItsConfirmedTimeAlthoughItIsDeleted`, `TestWriteReportsNoProvisionalTime`, `TestReadsOfAHotKeyReturnFinalTimes`, `TestWriteWithALostResponseReportsNoEarlierTime`.
 
 ## Cost
 
 A copy whose confirmation fails gets 500, although it has taken effect. Other copies with a provisional time save a read.
+
+## Open
+
+| Case | Failed attempt |
+| --- | --- |
+| A reader confirms the time, and the object is replaced, before the copy's confirmation arrives: `TestWriteWithALateResponseReportsNoEarlierTime` | No row then has the final time. Refusing every copy whose successor has another second passed that test, but 192 of 2,171 copies got 500 in the stress without faults. |
+| A read whose confirmation fails: `TestReadWhoseConfirmationFailsReturnsTheFinalTime` | With a refusal, the object in that test was unreadable while its range refused the write, as a range with full drives does. |

@@ -14,7 +14,8 @@ No stored time binds the cluster time, so that clocks that were ahead can be cor
 
 ## Fix
 
-A range notes that its floor is ahead of its writes. The confirmation of a provisional time then advances the floor by a second, at most once in 1.1 s, so the time catches up even with a hot key.
+If a range's floor has lasted 1.1 s by its leader's monotonic clock, the confirmation of a provisional time advances it by a second, so the time catches up even with a hot key.
+The [first version](bug-time-floor-ran-away.md) compared the gateways' times instead, and missed a first write that fell into the floor's second.
 
 A gateway refuses a URL or form that expires before the time preceding a recorded step back, plus the two minutes that the record can lack. After a step of more than 15 minutes it spares those that are dated
 after the lowest time since, because a correction would otherwise disable new URLs for as long as the clocks had been ahead.
@@ -28,7 +29,7 @@ after the lowest time since, because a correction would otherwise disable new UR
 ## Test
 
 `TestRestartWithClocksBehindRepeatsNoLastModified`, `TestRestartWithClocksBehindRevivesNoExpiredURL`, `TestNewURLWorksAfterCorrectionOfClocksThatWereFarAhead`,
-`TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp`, `TestStepBackRevivesNoExpiredURLOrForm`. Both symptoms showed on real processes before the fix, and neither after it.
+`TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp`, `TestOverwriteInARepeatedSecondChangesLastModified`, `TestStepBackRevivesNoExpiredURLOrForm`. Both symptoms showed on real processes before the fix, and neither after it.
 
 ## Cost
 
@@ -39,6 +40,5 @@ unless they outlast it by two minutes. A range with a key that is overwritten co
 
 | Case | Why it remains |
 | --- | --- |
-| A URL that is dated after a step of more than 15 minutes | No fix is possible. In one run, the clocks are right until 12:00 and restart at 08:00, and the URL of 08:05 has expired. In the other, they were four hours ahead, and a client signs the same URL at the true 08:05. The nodes see the same clocks and request. |
-| A step of under 100 s: `TestUnrecordedStepBackRevivesNoExpiredURL` | The time is recorded every 40 s, and a minute of difference is no step. A stop just after the record, with right clocks, looks like a later stop with clocks that are behind. Every quick restart would have to refuse URLs that are about to expire, or wait 40 s. That was not built. |
-| The first write of a range since the step has the floor's second or the one before, and replaces an object of the floor's second: `TestOverwriteInARepeatedSecondChangesLastModified` | The range applies the same commands as for two writes within one second. Ending the second at each change of leader would date ordinary writes in the future. That was not built. |
+| A URL that is dated after a step of more than 15 minutes: `TestLargeStepBackRevivesNoURLThatIsDatedAfterIt` | No fix is possible. In one run, the clocks are right until 12:00 and restart at 08:00, and the URL of 08:05 has expired. In the other, they were four hours ahead, and a client signs the same URL at the true 08:05. The nodes see the same clocks and request. An attempt without the exemption passed that test, but a new URL got 403 after the correction of clocks that were 400 days ahead. |
+| A step of under 100 s: `TestUnrecordedStepBackRevivesNoExpiredURL` | The time is recorded every 40 s, and a minute of difference is no step. A stop just after the record, with right clocks, looks like a later stop with clocks that are behind. An attempt recorded a step for each start within 40 s of the record. It passed that test, but after a restart with right clocks, valid URLs with 5 s and 60 s left got 403: `TestURLWorksUntilItsExpiryAfterARestartWithRightClocks`. |

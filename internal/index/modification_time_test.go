@@ -8,7 +8,11 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/test/knownissue"
 )
+
+// advanceInterval is the age from which a confirmation advances a time floor.
+const advanceInterval = 1100 * time.Millisecond
 
 func makeObjectAt(versionID uint64, modifiedMs int64) *indexpb.Object {
 	object := makeObject(versionID)
@@ -39,30 +43,50 @@ func TestModificationTimeDecreasesOnlyAfterCorrection(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.expectStoredTime("photo", epoch, 900_500, 900_500)
 		f.expectStoredTime("other", epoch, 100_000, 900_000)
+		time.Sleep(advanceInterval)
 		f.expectStoredTime("photo", epoch, 100_000, 901_000)
 		_, err := f.client.Delete(f.ctx, makeKey("photo"), epoch, index.Conditions{})
 		f.expectSuccess(err)
 		f.split("m")
 		f.restartAndWaitForLeader("photo")
-		f.expectStoredTime("photo", epoch, 100_000, 901_000)
-		f.expectStoredTime("photo", epoch+1, 899_000, 902_000)
+		time.Sleep(advanceInterval)
+		f.expectStoredTime("photo", epoch, 100_000, 902_000)
+		time.Sleep(advanceInterval)
+		f.expectStoredTime("photo", epoch+1, 899_000, 903_000)
 		f.expectStoredTime("photo", epoch+2, 100_000, 100_000)
 	})
 }
 
 func TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
-		for _, write := range [][2]int64{
-			{20_000, 20_000}, {17_000, 21_000}, {17_300, 21_000}, {18_500, 22_000}, {18_600, 22_000},
-			{12_000, 23_000}, // A second step back.
-			{23_000, 24_000}, {24_000, 24_000}, {26_000, 26_000}, {26_100, 26_100}, {25_900, 26_000},
+		for _, write := range []struct{ delayMs, sentMs, expectedMs int64 }{
+			{0, 20_000, 20_000}, {1100, 17_000, 21_000}, {300, 17_300, 21_000}, {1200, 18_500, 22_000}, {100, 18_600, 22_000},
+			{1100, 12_000, 23_000}, // A second step back.
+			{11_000, 23_000, 24_000}, {1000, 24_000, 24_000}, {2000, 26_000, 26_000}, {100, 26_100, 26_100}, {0, 25_900, 26_000},
 		} {
-			f.expectStoredTime("key", epoch, write[0], write[1])
+			time.Sleep(time.Duration(write.delayMs) * time.Millisecond)
+			f.expectStoredTime("key", epoch, write.sentMs, write.expectedMs)
 		}
 		// The time has reached the floor between two writes that were raised to it.
 		f.expectStoredTime("new", epoch, 10_000, 26_000)
 		f.restartAndWaitForLeader("new")
+		time.Sleep(advanceInterval)
 		f.expectStoredTime("new", epoch, 26_000, 27_000)
+	})
+}
+
+func TestGatewaysWithDifferentTimesKeepTheFloorNearTheLaterOne(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		start := time.Now()
+		for i := range 200 {
+			time.Sleep(50 * time.Millisecond)
+			laterMs := 100_000 + time.Since(start).Milliseconds()
+			sent := makeObjectAt(uint64(i+1), laterMs-int64(i%2)*3000)
+			f.putObject("key", sent)
+			if leadMs := sent.ModifiedMs - laterMs; leadMs > 1100 {
+				t.Fatalf("write %d is dated %d ms after the later gateway's time", i, leadMs)
+			}
+		}
 	})
 }
 
@@ -102,4 +126,38 @@ func TestWriteReportsNoProvisionalTime(t *testing.T) {
 		_, err := f.client.Put(f.ctx, makeKey("key"), epoch, makeObject(2), index.Conditions{NeedsStoredTime: true})
 		f.expectError(err, index.ErrOutcomeUnknown)
 	})
+}
+
+// A reader moves the provisional time to the next second, and the object is deleted, while the writer waits for its response.
+func (f *fixture) expectNoEarlierTimeAfterDelay(hook *oneShotHook, delay time.Duration) {
+	f.put("key", 1)
+	other, _ := f.NewClient(nil)
+	readTimes := make(chan int64, 1)
+	hook.arm(func() {
+		finalMs, confirmErr := other.ConfirmTime(f.ctx, makeKey("key"), epoch, makeObject(2), 2000)
+		readTimes <- finalMs
+		if _, err := other.Delete(f.ctx, makeKey("key"), epoch, index.Conditions{}); err != nil || confirmErr != nil {
+			f.t.Error(err, confirmErr)
+		}
+		time.Sleep(delay)
+	})
+	sent := makeObjectAt(2, 1999)
+	_, err := f.client.Put(f.ctx, makeKey("key"), epoch, sent, index.Conditions{NeedsStoredTime: true})
+	if readMs := <-readTimes; err != nil {
+		f.expectError(err, index.ErrOutcomeUnknown)
+	} else if sent.ModifiedMs/1000 != readMs/1000 {
+		f.t.Errorf("the write reported second %d, and a read second %d", sent.ModifiedMs/1000, readMs/1000)
+	}
+	time.Sleep(delay)
+}
+
+func TestWriteWithALostResponseReportsNoEarlierTime(t *testing.T) {
+	hook := &oneShotHook{point: indexserver.PointCommitBeforeReply}
+	runFixture(t, hook.buildOptions(), func(f *fixture) { f.expectNoEarlierTimeAfterDelay(hook, time.Minute) })
+}
+
+func TestWriteWithALateResponseReportsNoEarlierTime(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the write reported second 1, and a read second 2`})
+	hook := &oneShotHook{point: indexserver.PointCommitBeforeReply}
+	runFixture(t, hook.buildOptions(), func(f *fixture) { f.expectNoEarlierTimeAfterDelay(hook, 0) })
 }

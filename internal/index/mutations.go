@@ -67,15 +67,19 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 	result, err := c.commitObject(ctx, key, epoch, object, mutation)
 	// The result of a repeated attempt has no details.
 	mayBeProvisional := result.GetDetails().GetHasProvisionalTime() || mutation.Ambiguous && mutation.TracksProvisionalTime
+	isResponseLost := mutation.Ambiguous
 	if err == nil && mayBeProvisional && mutation.Kind != indexpb.Mutation_EXPIRE {
 		// The write stands after a failure, and the next reader confirms its time.
-		if finalMs, _ := c.ConfirmTime(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds()); finalMs != 0 {
+		confirmation := &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME}
+		finalMs, confirmErr := c.commitConfirmation(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds(), confirmation)
+		if finalMs != 0 {
 			object.ModifiedMs = finalMs
 			return result.GetReleased(), nil
 		}
+		isResponseLost = isResponseLost || confirmation.Ambiguous || confirmErr != nil
 	}
 	if err == nil && needsStoredTime && (mutation.Ambiguous || mayBeProvisional) {
-		err = c.readStoredTime(ctx, key, object)
+		err = c.readStoredTime(ctx, key, object, isResponseLost && mutation.TracksProvisionalTime)
 	}
 	return result.GetReleased(), err
 }
@@ -83,8 +87,12 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 // ConfirmTime makes the time of object final, if it is current. nowMs is from after its commit.
 // finalMs is zero if object is not current, or if the first response is lost.
 func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64) (finalMs int64, err error) {
+	return c.commitConfirmation(ctx, key, epoch, object, nowMs, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
+}
+
+func (c *Client) commitConfirmation(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64, mutation *indexpb.Mutation) (finalMs int64, err error) {
 	confirmed := &indexpb.Object{VersionId: object.VersionId, MetadataVersionId: object.MetadataVersionId, ModifiedMs: nowMs}
-	result, err := c.commitObject(ctx, key, epoch, confirmed, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
+	result, err := c.commitObject(ctx, key, epoch, confirmed, mutation)
 	switch {
 	case err == nil:
 		return result.GetDetails().GetModifiedMs(), nil
@@ -95,16 +103,18 @@ func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object 
 }
 
 // readStoredTime updates the ModifiedMs of a committed object, unless it has been replaced or deleted since.
-func (c *Client) readStoredTime(ctx context.Context, key Key, object *indexpb.Object) error {
+// In that case it fails if a lost response mayHaveChanged the time.
+func (c *Client) readStoredTime(ctx context.Context, key Key, object *indexpb.Object, mayHaveChanged bool) error {
 	stored, err := c.GetVersion(ctx, key, object.Selector())
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrBucketDeleted) {
-		return nil
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrBucketDeleted) {
 		// Wrapping err would let it match a value that promises that the mutation had no effect.
 		return fmt.Errorf("%w: read the stored modification time: %s", ErrOutcomeUnknown, err.Error())
 	}
-	if !stored.Version().EqualVT(object.Version()) {
+	if err != nil || !stored.IsSameWrite(object) {
+		// A successor of the same second shows that the time floor has neither raised nor moved the time.
+		if mayHaveChanged && stored.GetModifiedMs()/1000 != object.ModifiedMs/1000 {
+			return fmt.Errorf("%w: the object was replaced before its modification time %d was known to be final", ErrOutcomeUnknown, object.ModifiedMs)
+		}
 		return nil
 	}
 	if stored.HasProvisionalTime {

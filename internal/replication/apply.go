@@ -50,7 +50,7 @@ func (r *replica) startApply() bool {
 		r.applyHostCommand(entries[0])
 		return true
 	}
-	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: r.stateMachine, entries: entries}
+	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: *r.stateMachine.Load(), entries: entries}
 	task.applied = r.log.encodePosition(entries[count-1].GetIndex())
 	if len(r.proposals) > 0 {
 		task.proposals = make([]*proposal, count)

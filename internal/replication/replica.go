@@ -39,7 +39,7 @@ type replica struct {
 	leadership    atomic.Pointer[Leadership]
 
 	descriptor   *Descriptor
-	stateMachine StateMachine
+	stateMachine atomic.Pointer[StateMachine]
 	log          *raftLog
 	hardState    hardState
 	applied      logPosition

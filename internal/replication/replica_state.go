@@ -86,8 +86,9 @@ func (h *Host) loadReplica(groupID uint64) error {
 	return nil
 }
 
-func (r *replica) loadStateMachine() (err error) {
-	r.stateMachine, err = r.host.newStateMachine(r.descriptor)
+func (r *replica) loadStateMachine() error {
+	stateMachine, err := r.host.newStateMachine(r.descriptor)
+	r.stateMachine.Store(&stateMachine)
 	return err
 }
 

@@ -242,7 +242,8 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	h.config.FaultHook.Reach(PointSnapshotAfterInstall)
 	h.inbox.postTask(func() {
 		r := plan.replica
-		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
+		r.stateMachine.Store(&stateMachine)
+		r.descriptor, r.applied, r.hardState, r.isDiverged = descriptor, applied, plan.hardState, false
 		r.changeDigests.reset(session.offer.Applied)
 		r.historyPoll = nil
 		r.needsComparison = false

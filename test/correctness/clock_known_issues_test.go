@@ -23,22 +23,21 @@ func TestUnrecordedStepBackRevivesNoExpiredURL(t *testing.T) {
 	})
 }
 
-func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
+// TestNewURLWorksAfterCorrectionOfClocksThatWereFarAhead sends the same request after the same step, and needs 200.
+func TestLargeStepBackRevivesNoURLThatIsDatedAfterIt(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the date of the replaced object gave 304`})
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `after the restart, the expired URL got 200`})
 	synctest.Test(t, func(t *testing.T) {
-		const stepBack = 55 * time.Second
+		const stepBack = 4 * time.Hour
 		f, restartNodes := newFixtureWithClockOffset(t)
-		f.requireSuccess(http.MethodPut, "key", "cached")
-		header := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
-		modified, err := http.ParseTime(header)
-		requireNoError(t, err)
+		f.requireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-stepBack + 5*time.Minute)
+		if status := f.sendPresignedGet(0, signingTime); status != http.StatusForbidden {
+			t.Fatalf("the expired URL got %d, expected 403", status)
+		}
 		restartNodes(-stepBack)
-		f.requireSuccess(http.MethodHead, "key", "")
-		time.Sleep(time.Until(modified.Add(stepBack - 500*time.Millisecond)))
-		f.requireSuccess(http.MethodPut, "key", "")
-		if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", header); actual.status != http.StatusOK {
-			t.Errorf("the date of the replaced object gave %d, expected 200", actual.status)
+		if status := f.sendPresignedGet(0, signingTime); status == http.StatusOK {
+			t.Errorf("after the restart, the expired URL got %d", status)
 		}
 	})
 }

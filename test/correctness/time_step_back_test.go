@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tristore/tristore/internal/node"
 )
 
 func TestRestartWithClocksBehindRevivesNoExpiredURL(t *testing.T) {
@@ -47,6 +49,61 @@ func TestNewURLWorksAfterCorrectionOfClocksThatWereFarAhead(t *testing.T) {
 		restartNodes(largeClockOffset)
 		restartNodes(0)
 		if status := f.sendPresignedGet(0, time.Now()); status != http.StatusOK {
+			t.Errorf("the new URL got %d, expected 200", status)
+		}
+	})
+}
+
+func TestURLWorksUntilItsExpiryAfterARestartWithRightClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithClockOffset(t)
+		f.requireSuccess(http.MethodPut, "key", "content")
+		restartNodes(0)
+		for _, remaining := range []time.Duration{5 * time.Second, time.Minute} {
+			if status := f.sendPresignedGet(0, time.Now().Add(remaining-10*time.Minute)); status != http.StatusOK {
+				t.Errorf("a URL that expires in %v got %d, expected 200", remaining, status)
+			}
+		}
+	})
+}
+
+func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stepBack = 55 * time.Second
+		f, restartNodes := newFixtureWithClockOffset(t)
+		f.requireSuccess(http.MethodPut, "key", "cached")
+		header := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
+		modified, err := http.ParseTime(header)
+		requireNoError(t, err)
+		restartNodes(-stepBack)
+		f.requireSuccess(http.MethodHead, "key", "")
+		time.Sleep(time.Until(modified.Add(stepBack - 500*time.Millisecond)))
+		f.requireSuccess(http.MethodPut, "key", "")
+		if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", header); actual.status != http.StatusOK {
+			t.Errorf("the date of the replaced object gave %d, expected 200", actual.status)
+		}
+	})
+}
+
+func TestNewURLWorksAfterSmallCorrectionsThatAddUpToAStep(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const correction = -31 * time.Second
+		f, _ := newFixtureWithClockOffset(t)
+		f.requireSuccess(http.MethodPut, "key", "content")
+		for _, offset := range []time.Duration{correction, 2 * correction} {
+			for _, nodeIndex := range f.ListNodes() {
+				requireNoError(t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
+			}
+			time.Sleep(40 * time.Second)
+		}
+		if len(f.Node(0).Control.Map().Header.ClockHistory.GetSteps()) == 0 {
+			t.Fatal("the clock history has no step")
+		}
+		// The URL expires two minutes after the corrected time.
+		if status := f.sendPresignedGet(0, time.Now().Add(2*correction-8*time.Minute)); status != http.StatusOK {
 			t.Errorf("the new URL got %d, expected 200", status)
 		}
 	})

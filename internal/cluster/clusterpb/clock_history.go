@@ -98,7 +98,7 @@ func (h *ClockHistory) HasExpiredBeforeStep(signedAt, expiry, now time.Time, max
 			beforeMs += steps[i-1].OffsetMs
 		}
 		lowestMs = min(lowestMs, afterMs)
-		mayHaveExpired := afterMs < beforeMs && expiry.UnixMilli() < beforeMs+MaxUnrecordedTime.Milliseconds()
+		mayHaveExpired := !step.IsGradual && afterMs < beforeMs && expiry.UnixMilli() < beforeMs+MaxUnrecordedTime.Milliseconds()
 		if mayHaveExpired && (signedAt.UnixMilli() < lowestMs || beforeMs-lowestMs <= maxSmallStep.Milliseconds()) {
 			return true
 		}
@@ -123,6 +123,7 @@ func (h *ClockHistory) AddStep(timeMs int64) {
 			}
 		}
 		h.Steps[closest].OffsetMs = min(h.Steps[closest].OffsetMs, h.Steps[closest+1].OffsetMs)
+		h.Steps[closest].IsGradual = h.Steps[closest].IsGradual && h.Steps[closest+1].IsGradual
 		h.Steps = slices.Delete(h.Steps, closest+1, closest+2)
 	}
 	h.Steps = append(h.Steps, &ClockStep{ElapsedMs: h.ElapsedMs, OffsetMs: timeMs - h.ElapsedMs})

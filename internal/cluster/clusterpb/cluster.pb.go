@@ -3478,7 +3478,8 @@ func (x *ClockHistory) GetSteps() []*ClockStep {
 type ClockStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"` // The cluster time minus the elapsed time, until the next step.
+	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`  // The cluster time minus the elapsed time, until the next step.
+	IsGradual     bool                   `protobuf:"varint,3,opt,name=is_gradual,json=isGradual,proto3" json:"is_gradual,omitempty"` // Small corrections have added up to it. The cluster time follows it without decreasing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3525,6 +3526,13 @@ func (x *ClockStep) GetOffsetMs() int64 {
 		return x.OffsetMs
 	}
 	return 0
+}
+
+func (x *ClockStep) GetIsGradual() bool {
+	if x != nil {
+		return x.IsGradual
+	}
+	return false
 }
 
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
@@ -3877,11 +3885,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\fClockHistory\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x121\n" +
-	"\x05steps\x18\x02 \x03(\v2\x1b.tristore.cluster.ClockStepR\x05steps\"G\n" +
+	"\x05steps\x18\x02 \x03(\v2\x1b.tristore.cluster.ClockStepR\x05steps\"f\n" +
 	"\tClockStep\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12\x1b\n" +
-	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs*R\n" +
+	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12\x1d\n" +
+	"\n" +
+	"is_gradual\x18\x03 \x01(\bR\tisGradual*R\n" +
 	"\n" +
 	"Versioning\x12\x12\n" +
 	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +

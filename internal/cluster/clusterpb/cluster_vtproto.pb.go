@@ -893,6 +893,7 @@ func (m *ClockStep) CloneVT() *ClockStep {
 	r := new(ClockStep)
 	r.ElapsedMs = m.ElapsedMs
 	r.OffsetMs = m.OffsetMs
+	r.IsGradual = m.IsGradual
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2392,6 +2393,9 @@ func (this *ClockStep) EqualVT(that *ClockStep) bool {
 		return false
 	}
 	if this.OffsetMs != that.OffsetMs {
+		return false
+	}
+	if this.IsGradual != that.IsGradual {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5149,6 +5153,16 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGradual {
+		i--
+		if m.IsGradual {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.OffsetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.OffsetMs)<<1)^uint64((m.OffsetMs>>63))))
 		i--
@@ -6292,6 +6306,9 @@ func (m *ClockStep) SizeVT() (n int) {
 	}
 	if m.OffsetMs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.OffsetMs))
+	}
+	if m.IsGradual {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13606,6 +13623,26 @@ func (m *ClockStep) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.OffsetMs = int64(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGradual", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGradual = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,7 +47,8 @@ func (d *stepDetector) compareTime(history *clusterpb.ClockHistory, timeNs int64
 }
 
 // planHistory returns the clock history for the cluster time timeNs. Unless an update is due or isHeaderChanging, that is the one of m.
-func (d *stepDetector) planHistory(m *cluster.Map, timeNs int64, isHeaderChanging bool) *clusterpb.ClockHistory {
+// currentNs is the leader's present cluster time, or zero.
+func (d *stepDetector) planHistory(m *cluster.Map, timeNs, currentNs int64, isHeaderChanging bool) *clusterpb.ClockHistory {
 	current := m.Header.ClockHistory
 	if timeNs == 0 || !m.Supports(release.Release040) {
 		return current
@@ -59,6 +60,7 @@ func (d *stepDetector) planHistory(m *cluster.Map, timeNs int64, isHeaderChangin
 	next := &clusterpb.ClockHistory{ElapsedMs: elapsedMs, Steps: current.CloneVT().GetSteps()}
 	if isStep {
 		next.AddStep(time.Duration(timeNs).Milliseconds())
+		next.Steps[len(next.Steps)-1].IsGradual = currentNs != 0 && control.AreClocksClose(timeNs, currentNs)
 	}
 	return next
 }

@@ -143,7 +143,8 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterpb.ClockHistory {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.steps.planHistory(m, cmp.Or(s.followVote(m), s.ReadNs()), isHeaderChanging)
+	timeNs := cmp.Or(s.followVote(m), s.ReadNs())
+	return s.steps.planHistory(m, timeNs, s.ReadNs(), isHeaderChanging)
 }
 
 // followVote returns the time that the sites vote for, or zero. It moves the cluster time there, unless that is a step

@@ -165,3 +165,10 @@ func (e *ListEntry) decodeSummary(object []byte) (int, error) {
 	}
 	return offset, nil
 }
+
+// IsSameWrite reports whether o is earlier, apart from later changes of its tags.
+func (o *Object) IsSameWrite(earlier *Object) bool {
+	// A change of the tags increments metadata_version_id, and a copy onto itself draws a random one.
+	const maxTagChangeCount = 1 << 16
+	return o.VersionId == earlier.VersionId && o.MetadataVersionId-earlier.MetadataVersionId <= maxTagChangeCount
+}

@@ -811,11 +811,9 @@ func (x *EpochFloor) GetEpoch() uint64 {
 // TimeFloor is the earliest modification time that a range gives to a new object.
 type TimeFloor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                     // A whole second.
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                     // The highest epoch of a mutation that had a modification time.
-	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"`      // An object of this second has been deleted. Needs release.Release040.
-	IsAhead       bool                   `protobuf:"varint,4,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`                  // A mutation's time was over a second before time_ms, as after a step back. Needs release.Release040.
-	AdvancedAtMs  int64                  `protobuf:"varint,5,opt,name=advanced_at_ms,json=advancedAtMs,proto3" json:"advanced_at_ms,omitempty"` // The time of the CONFIRM_TIME that advanced a floor with is_ahead to time_ms, or zero.
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
+	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Needs release.Release040.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,20 +867,6 @@ func (x *TimeFloor) GetHasDeletion() bool {
 		return x.HasDeletion
 	}
 	return false
-}
-
-func (x *TimeFloor) GetIsAhead() bool {
-	if x != nil {
-		return x.IsAhead
-	}
-	return false
-}
-
-func (x *TimeFloor) GetAdvancedAtMs() int64 {
-	if x != nil {
-		return x.AdvancedAtMs
-	}
-	return 0
 }
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
@@ -1066,13 +1050,11 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\awriters\x18\x02 \x03(\v2\x1d.tristore.index.WriterResultsR\awriters\"\"\n" +
 	"\n" +
 	"EpochFloor\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x9e\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"i\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletion\x12\x19\n" +
-	"\bis_ahead\x18\x04 \x01(\bR\aisAhead\x12$\n" +
-	"\x0eadvanced_at_ms\x18\x05 \x01(\x03R\fadvancedAtMs\"\xa9\x01\n" +
+	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa9\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +

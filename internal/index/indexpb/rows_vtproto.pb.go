@@ -307,8 +307,6 @@ func (m *TimeFloor) CloneVT() *TimeFloor {
 	r.TimeMs = m.TimeMs
 	r.Epoch = m.Epoch
 	r.HasDeletion = m.HasDeletion
-	r.IsAhead = m.IsAhead
-	r.AdvancedAtMs = m.AdvancedAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -781,12 +779,6 @@ func (this *TimeFloor) EqualVT(that *TimeFloor) bool {
 		return false
 	}
 	if this.HasDeletion != that.HasDeletion {
-		return false
-	}
-	if this.IsAhead != that.IsAhead {
-		return false
-	}
-	if this.AdvancedAtMs != that.AdvancedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1548,21 +1540,6 @@ func (m *TimeFloor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AdvancedAtMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdvancedAtMs))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.IsAhead {
-		i--
-		if m.IsAhead {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.HasDeletion {
 		i--
 		if m.HasDeletion {
@@ -1967,12 +1944,6 @@ func (m *TimeFloor) SizeVT() (n int) {
 	}
 	if m.HasDeletion {
 		n += 2
-	}
-	if m.IsAhead {
-		n += 2
-	}
-	if m.AdvancedAtMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdvancedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3822,45 +3793,6 @@ func (m *TimeFloor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDeletion = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAhead", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAhead = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AdvancedAtMs", wireType)
-			}
-			m.AdvancedAtMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AdvancedAtMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,23 +4,28 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
 )
 
 // raiseModificationTimes gives the cluster time to each object whose gateway read it in an earlier second, and returns
 // the indexes of those mutations. A delayed write would otherwise keep the Last-Modified of the object that it replaces.
-func (s *Server) raiseModificationTimes(mutations []*indexpb.Mutation) (raisedIndexes []int) {
-	if s.config.IsTimeKnown == nil || !s.config.IsTimeKnown() {
-		return nil
+// It also raises a confirmation beyond a time floor whose second has ended by this node's monotonic clock.
+func (s *Server) raiseModificationTimes(rangeID uint64, mutations []*indexpb.Mutation) (raisedIndexes []int) {
+	var nowMs int64
+	if s.config.IsTimeKnown != nil && s.config.IsTimeKnown() {
+		nowMs = s.config.Now().UnixMilli()
 	}
-	now := s.config.Now()
-	secondMs := now.Truncate(time.Second).UnixMilli()
 	for i, mutation := range mutations {
-		if mutation.ModifiedMs == 0 || mutation.ModifiedMs >= secondMs {
+		minMs := nowMs
+		if mutation.Kind == indexpb.Mutation_CONFIRM_TIME {
+			minMs = max(minMs, rangestate.ComputeMinConfirmationMs(s.host.GetStateMachine(rangeID)))
+		}
+		if mutation.ModifiedMs == 0 || mutation.ModifiedMs >= time.UnixMilli(minMs).Truncate(time.Second).UnixMilli() {
 			continue
 		}
 		var object indexpb.Object
 		if indexpb.DecodeRow(mutation.Row, &object) == nil {
-			object.ModifiedMs = now.UnixMilli()
+			object.ModifiedMs = minMs
 			mutation.ModifiedMs = object.ModifiedMs
 			mutation.Row = indexpb.EncodeRow(&object)
 			raisedIndexes = append(raisedIndexes, i)

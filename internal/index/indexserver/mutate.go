@@ -125,7 +125,7 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 			mutations[j] = &indexpb.Mutation{Kind: mutation.Kind, Key: share.descriptor.StartKey, Epoch: mutation.Epoch}
 		}
 	}
-	raisedIndexes := s.raiseModificationTimes(mutations)
+	raisedIndexes := s.raiseModificationTimes(active.id, mutations)
 	command := rangestate.EncodeCommand(request.WriterId, request.Watermark, mutations...)
 	active.writtenBytes.Add(uint64(len(command)))
 	s.host.ProposeAsync(active.id, command, func(result any, err error) {

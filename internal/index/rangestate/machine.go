@@ -15,6 +15,7 @@ package rangestate
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -28,6 +29,8 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
+	// observedFloor is the only field that other goroutines read.
+	observedFloor atomic.Pointer[floorObservation]
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte
@@ -44,6 +47,7 @@ func Load(view View) (*Machine, error) {
 	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
 		return nil, err
 	}
+	m.publishTimeFloor()
 	if err := m.versions.load(view); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // maxTimeFloorLead is the distance below the time floor from which a mutation's time can be a
@@ -33,12 +34,12 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	if mutation.Epoch > floor.Epoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds() {
 		floorMs = secondMs
 	}
-	isAhead := mutation.TracksProvisionalTime && floorMs-secondMs > time.Second.Milliseconds()
-	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch || isAhead && !floor.IsAhead {
+	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch {
 		if floorMs != floor.TimeMs {
-			*floor = indexpb.TimeFloor{TimeMs: floorMs, Epoch: floor.Epoch}
+			floor.TimeMs, floor.HasDeletion = floorMs, false
+			c.machine.publishTimeFloor()
 		}
-		floor.Epoch, floor.IsAhead = max(floor.Epoch, mutation.Epoch), floor.IsAhead || isAhead
+		floor.Epoch = max(floor.Epoch, mutation.Epoch)
 		c.saveTimeFloor()
 	}
 	if mutation.ModifiedMs >= floorMs {
@@ -54,15 +55,29 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	return indexpb.Status_OK
 }
 
-// advanceTimeFloor ends the second of a floor that is ahead of the cluster time, unless that second began less than
-// minAdvanceInterval before the mutation. Such a floor would otherwise give one date to all overwrites until the time caught up.
-func (c *change) advanceTimeFloor() {
-	floor, nowMs := &c.machine.timeFloor, c.mutation.ModifiedMs
-	if floor.IsAhead && max(nowMs-floor.AdvancedAtMs, floor.AdvancedAtMs-nowMs) >= minAdvanceInterval.Milliseconds() {
-		floor.TimeMs += time.Second.Milliseconds()
-		floor.AdvancedAtMs, floor.HasDeletion = nowMs, false
-		c.saveTimeFloor()
+// floorObservation is a time floor, and the monotonic time since which this replica has had it. No row depends on it.
+type floorObservation struct {
+	timeMs int64
+	since  time.Time
+}
+
+func (m *Machine) publishTimeFloor() {
+	m.observedFloor.Store(&floorObservation{m.timeFloor.TimeMs, time.Now()})
+}
+
+// ComputeMinConfirmationMs returns the second after the time floor of stateMachine if that floor has lasted minAdvanceInterval,
+// and otherwise zero. A floor that is ahead of the cluster time would give one date to all overwrites until the time caught up.
+// It may run concurrently with Apply.
+func ComputeMinConfirmationMs(stateMachine replication.StateMachine) int64 {
+	hosted, isHosted := stateMachine.(hostedMachine)
+	if !isHosted || hosted.machine == nil {
+		return 0
 	}
+	floor := hosted.machine.observedFloor.Load()
+	if time.Since(floor.since) < minAdvanceInterval {
+		return 0
+	}
+	return floor.timeMs + time.Second.Milliseconds()
 }
 
 func (c *change) saveTimeFloor() {

@@ -49,15 +49,10 @@ func (c *change) confirmTime() (indexpb.Status, error) {
 		return indexpb.Status_INVALID, nil
 	}
 	current, err := loadObject(c.batch, c.mutation.Key)
-	// A change of the tags increments metadata_version_id, and a copy onto itself draws a random one.
-	const maxTagChangeCount = 1 << 16
-	if current == nil || current.VersionId != confirmed.VersionId || current.MetadataVersionId-confirmed.MetadataVersionId > maxTagChangeCount {
+	if current == nil || !current.IsSameWrite(&confirmed) {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
 	if current.HasProvisionalTime {
-		if c.isInFloorSecond(current) {
-			c.advanceTimeFloor()
-		}
 		if !c.isInFloorSecond(current) {
 			current.ModifiedMs = (current.ModifiedMs/1000 + 1) * 1000
 		}
