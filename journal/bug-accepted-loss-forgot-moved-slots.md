@@ -14,13 +14,13 @@ The restored placement groups named the old drives, which had no files. Open ext
 
 ## Fix
 
-The inventory of a drive counts its files by group and slot. Before the restored control serves, a slot whose drive has none of its files goes to the drive that has the most. If the slot's drive does not answer, the slot moves only if the log of control shows it complete on a drive that has files of it.
+The inventory of a drive counts its files by group and slot. Before the restored control serves, a slot whose drive has none of its files goes to the drive that has the most. If the slot's drive does not answer, or has deleted only some of the files, the slot moves only if the log of control shows it complete on a drive that has more files of it.
 
-A slot stays on a drive that still has any of its files, so copies that are restored while those files are being deleted still depend on the copy back.
+The first fix left a slot on any drive with one of its files, so copies that were restored during the deletion still lost objects. The counts alone do not decide that case, because the source of an earlier move can have more files than the slot's drive. It therefore needs the log to have the move, which precedes the deletion by the quarantine.
 
 ## Test
 
-`TestAcceptedLossKeepsObjectsThatWereMovedAfterTheCopies`, `TestAcceptedLossReadsObjectsThatWereMovedFromDisconnectedDrives`.
+`TestAcceptedLossKeepsObjectsThatWereMovedAfterTheCopies`, `TestAcceptedLossReadsObjectsThatWereMovedFromDisconnectedDrives`, `TestAcceptedLossKeepsMovedObjectsWhoseSourceFilesArePartlyDeleted`.
 
 ## Cost
 

@@ -24,6 +24,45 @@ func TestAcceptedLossReadsObjectsThatWereMovedFromDisconnectedDrives(t *testing.
 	acceptLossAfterDrain(t, true)
 }
 
+func TestAcceptedLossKeepsMovedObjectsWhoseSourceFilesArePartlyDeleted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		settings := map[string]string{"group_width": "12", "repack_group_width": "12"}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: settings})
+		// The group of locator has a second extent, whose files remain on the drained drives.
+		var keys []string
+		var locator *clusterpb.Locator
+		extentIDsByGroup := map[uint32]uint64{}
+		for number := 0; locator == nil; number++ {
+			if number == 100 {
+				t.Fatal("no group has two extents with objects")
+			}
+			keys = append(keys, f.putObjects(number%len(f.ListNodes()), fmt.Sprintf("photo%d-", number), 1)...)
+			row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[number]})
+			requireNoError(t, err)
+			extentID := row.Locators[0].ExtentId
+			if other := extentIDsByGroup[cluster.ExtentGroupID(extentID)]; other != 0 && other != extentID {
+				locator = row.Locators[0]
+			}
+			extentIDsByGroup[cluster.ExtentGroupID(extentID)] = extentID
+		}
+		time.Sleep(maxLostWrites)
+		copies := f.copyIndexDisks()
+		before := f.Node(0).Control.Map()
+		f.drainHalfOfGroup(locator)
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		for slot, driveID := range before.Groups[cluster.ExtentGroupID(locator.ExtentId)].DriveIds[:6] {
+			for _, filesystem := range f.listDrives() {
+				if filesystem.Path() == before.Drives[driveID].Path {
+					requireNoError(t, filesystem.Remove(drive.ShardFilePath(locator.ExtentId, slot)))
+				}
+			}
+		}
+		f.requireAcceptedLossKeepsKeys(keys)
+	})
+}
+
 // acceptLossAfterDrain continues from copies of the index directories that precede a drain whose source files are deleted.
 func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 	synctest.Test(t, func(t *testing.T) {
@@ -31,10 +70,7 @@ func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: settings})
 		keys := f.putObjects(0, "photo", 1)
 		time.Sleep(maxLostWrites)
-		copies := f.copyNodeDisks(f.ListNodes()...)
-		for nodeIndex, disks := range copies {
-			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
-		}
+		copies := f.copyIndexDisks()
 		control := f.Node(0).Control
 		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[0]})
 		requireNoError(t, err)
@@ -59,13 +95,26 @@ func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 				filesystem.Fail()
 			}
 		}
-		f.Start(f.ListNodes()...)
-		time.Sleep(maxLostWrites)
-		if report := f.acceptDataLoss(f.ListNodes()...); len(report.DanglingKeys) > 0 {
-			t.Errorf("the dangling keys are %v, expected none", report.DanglingKeys)
-		}
-		f.WaitUntilReady()
-		time.Sleep(maxLostWrites)
-		f.requireKeys(0, keys, nil)
+		f.requireAcceptedLossKeepsKeys(keys)
 	})
+}
+
+func (f *fixture) copyIndexDisks() map[int]testcluster.Disks {
+	copies := f.copyNodeDisks(f.ListNodes()...)
+	for nodeIndex, disks := range copies {
+		copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+	}
+	return copies
+}
+
+// requireAcceptedLossKeepsKeys starts all nodes, accepts the loss, and reads keys before the release.
+func (f *fixture) requireAcceptedLossKeepsKeys(keys []string) {
+	f.Start(f.ListNodes()...)
+	time.Sleep(maxLostWrites)
+	if report := f.acceptDataLoss(f.ListNodes()...); len(report.DanglingKeys) > 0 {
+		f.t.Errorf("the dangling keys are %v, expected none", report.DanglingKeys)
+	}
+	f.WaitUntilReady()
+	time.Sleep(maxLostWrites)
+	f.requireKeys(0, keys, nil)
 }

@@ -19,7 +19,8 @@ type slotHolder struct {
 
 // restoreLostMoves gives each slot whose drive has answered, and has no file of it, to the drive with the most of its files.
 // A drive deletes the files of a moved slot only once the destination has them, so the rows of the extents remain correct.
-// A slot whose drive does not answer moves only if recovery.NewestGroups shows the complete slot on a drive that has files of it.
+// A slot whose drive does not answer, or has deleted only some files, moves only if recovery.NewestGroups shows the complete
+// slot on a drive that has more files of it. The counts alone cannot tell a destination from an earlier source.
 func (m *Machine) restoreLostMoves(writer Writer, counts map[drive.Address][]*drivepb.SlotFileCount, recovery Recovery) error {
 	if !m.workingMap.Supports(release.Release040) {
 		return nil
@@ -66,11 +67,11 @@ func (m *Machine) restoreLostMoves(writer Writer, counts map[drive.Address][]*dr
 
 // selectDestinations returns the new drives of group, by slot.
 func (m *Machine) selectDestinations(group, newest *clusterpb.Group, holders []slotHolder, isListed map[uint64]bool) map[int]drive.Address {
-	hasFiles := map[int]bool{}
+	fileCounts := map[int]uint64{}
 	holders = slices.DeleteFunc(holders, func(holder slotHolder) bool { return int(holder.Slot) >= len(group.DriveIds) })
 	for _, holder := range holders {
 		if group.DriveIds[holder.Slot] == holder.DriveID {
-			hasFiles[int(holder.Slot)] = true
+			fileCounts[int(holder.Slot)] = holder.FileCount
 		}
 	}
 	slices.SortFunc(holders, func(a, b slotHolder) int {
@@ -88,8 +89,9 @@ func (m *Machine) selectDestinations(group, newest *clusterpb.Group, holders []s
 				slices.ContainsFunc(group.FormerDrives, func(former *clusterpb.FormerDrive) bool { return former.DriveId == holder.DriveID })
 			isMoveLogged := newest.GetGeneration() > group.Generation && slot < len(newest.DriveIds) &&
 				newest.DriveIds[slot] == holder.DriveID && !newest.RebuildingSlots().Contains(slot)
-			if !hasFiles[slot] && (isListed[group.DriveIds[slot]] || isMoveLogged) && !isOutdated && !slices.Contains(driveIDs, holder.DriveID) {
-				selected[slot], driveIDs[slot], hasFiles[slot] = holder.Address, holder.DriveID, true
+			isEmptied := isListed[group.DriveIds[slot]] && fileCounts[slot] == 0
+			if holder.FileCount > fileCounts[slot] && (isEmptied || isMoveLogged) && !isOutdated && !slices.Contains(driveIDs, holder.DriveID) {
+				selected[slot], driveIDs[slot], fileCounts[slot] = holder.Address, holder.DriveID, holder.FileCount
 			}
 		}
 	}
