@@ -14,8 +14,9 @@ Leaderships were ordered only by their own times and extents, so the one of the 
 
 ## Fix
 
-Of two conflicting leaderships, the one with the later continuation is kept. A leadership continues another if it has the digest of that one's last entry, or if its first link follows that one's last change.
-`recover` still warns. If the log has neither evidence, the snapshots' history still truncates the original one.
+The predecessor of a leadership is the one whose last digest it has, or else the only one whose chain of links it continues. The leaderships between the two that conflict
+with the predecessor are discarded whole, and truncate nothing. An ambiguous verdict has no truncations, so its result is that of the highest positions.
+A first version required a link that follows the last change exactly, although a new leader can repeat links, and kept its truncations when it was ambiguous.
 
 ## Test
 
@@ -23,4 +24,4 @@ Of two conflicting leaderships, the one with the later continuation is kept. A l
 
 ## Cost
 
-One more pass over the pairs of leaderships, in a log with a fork.
+A list of the earlier leaderships for each one, in a log with a fork.

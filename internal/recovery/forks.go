@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -25,9 +24,11 @@ import (
 //     prove a fork, whatever the clocks. Nothing is discarded without that proof.
 //  2. A leadership is later than another if both its start time and its extents are. A restored voter has restarted,
 //     so it writes to extents that were allocated after those of the discarded history.
-//  3. A later leadership discards what the earlier ones have written from its own start on. The roles are reversed
-//     if the voters of an earlier one have returned, and have continued it last.
-//  4. Any other disagreement between that order and the positions is reported as ambiguous.
+//  3. A later leadership discards what the earlier ones have written from its own start on.
+//  4. Voters can return to an earlier history. A leadership that continues it discards the conflicting ones in between,
+//     which then discard nothing.
+//  5. Any other disagreement between that order and the positions is reported as ambiguous, and nothing is discarded.
+//  6. A later history in which no row has changed is discarded instead of the earlier one, and that is reported.
 
 // ErrForkedSurvivor reports surviving replicas whose history is unknown.
 var ErrForkedSurvivor = rpc.NewError(711, "the log has two histories, and surviving replicas have entries that may belong to the discarded one; "+
@@ -46,6 +47,7 @@ type leadershipRecord struct {
 	minStartMs, maxStartMs               int64
 	minExtentSequence, maxExtentSequence uint64
 	maxMapVersion                        uint64
+	maxCompleteMs                        int64
 	// firstPrevious and lastLinked are the ends of its chain of links, or nil.
 	firstPrevious, lastLinked *backuppb.Position
 }
@@ -76,6 +78,7 @@ func (t leadershipTable) addLink(link *backuppb.Link, extentID, mapVersion uint6
 		r.firstPrevious = link.Previous
 	}
 	r.lastLinked = backuppb.SelectLater(r.lastLinked, link.Last)
+	r.maxCompleteMs = max(r.maxCompleteMs, link.CompleteMs)
 }
 
 func (t leadershipTable) addCheckpoint(manifest *backuppb.Manifest) {
@@ -100,28 +103,25 @@ func (r *leadershipRecord) isLaterThan(other *leadershipRecord) bool {
 	return r.minStartMs > other.maxStartMs && r.minExtentSequence > other.maxExtentSequence
 }
 
-// findPrecedingDigest returns the digest that the log of r had at the last position of other, or zero if it is unknown.
-func (r *leadershipRecord) findPrecedingDigest(other *backuppb.Leadership) uint32 {
-	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() {
+// findDigest returns the digest that the log of r had at the last position of other, or zero if either is unknown.
+func (r *leadershipRecord) findDigest(other *backuppb.Leadership) uint32 {
+	offset := r.First.GetIndex() - 1 - other.Last.GetIndex()
+	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() || offset >= uint64(len(r.PrecedingDigests)) || other.LastDigest == 0 {
 		return 0
 	}
-	if offset := r.First.GetIndex() - 1 - other.Last.GetIndex(); offset < uint64(len(r.PrecedingDigests)) {
-		return r.PrecedingDigests[offset]
-	}
-	return 0
+	return r.PrecedingDigests[offset]
 }
 
 // hasOtherDigest reports whether the log of r had another entry at the last position of other.
 func (r *leadershipRecord) hasOtherDigest(other *backuppb.Leadership) bool {
-	digest := r.findPrecedingDigest(other)
-	return digest != 0 && other.LastDigest != 0 && digest != other.LastDigest
+	digest := r.findDigest(other)
+	return digest != 0 && digest != other.LastDigest
 }
 
-// isContinuationOf reports whether r has the last entry of other in its log, or links to the last change that other has written.
-func (r *leadershipRecord) isContinuationOf(other *leadershipRecord) bool {
-	hasLastEntry := other.LastDigest != 0 && r.findPrecedingDigest(other.Leadership) == other.LastDigest
-	hasLastChange := !other.First.IsAfter(other.lastLinked) && r.firstPrevious.Compare(other.lastLinked) == 0
-	return r.canFollow(other) && (hasLastEntry || hasLastChange)
+// hasSameDigest reports whether the log of r had the last entry of other.
+func (r *leadershipRecord) hasSameDigest(other *backuppb.Leadership) bool {
+	digest := r.findDigest(other)
+	return digest != 0 && digest == other.LastDigest
 }
 
 // canFollow reports whether one history can have r after other.
@@ -138,7 +138,32 @@ func (r *leadershipRecord) getResumePosition() *backuppb.Position {
 	return &backuppb.Position{Generation: r.First.GetGeneration(), Index: r.First.GetIndex() - 1}
 }
 
-// truncation states that the history of successor lacks the end of discarded.
+// listPredecessors returns those of earlier that r can directly continue: the last one that a digest proves, or else
+// the last of each history whose chain of links reaches that of r. Several results therefore conflict.
+func (r *leadershipRecord) listPredecessors(earlier []*leadershipRecord) []*leadershipRecord {
+	var proven, linked []*leadershipRecord
+	for _, other := range earlier {
+		switch {
+		case !r.canFollow(other):
+		case r.hasSameDigest(other.Leadership):
+			proven = append(proven, other)
+		case r.firstPrevious != nil && other.lastLinked != nil && !r.firstPrevious.IsAfter(other.lastLinked):
+			linked = append(linked, other)
+		}
+	}
+	if len(proven) > 0 {
+		return []*leadershipRecord{slices.MaxFunc(proven, func(a, b *leadershipRecord) int {
+			return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(a.minStartMs, b.minStartMs))
+		})}
+	}
+	return slices.DeleteFunc(slices.Clone(linked), func(other *leadershipRecord) bool {
+		return slices.ContainsFunc(linked, func(next *leadershipRecord) bool {
+			return next.Id == other.Id && next.Last.IsAfter(other.Last) || next.canFollow(other) && !next.firstPrevious.IsAfter(other.lastLinked)
+		})
+	})
+}
+
+// truncation states that the history of successor lacks the end of discarded. They are equal if all of it is discarded.
 type truncation struct{ discarded, successor *leadershipRecord }
 
 // forkVerdict tells which links and checkpoints belong to a discarded history. The zero value keeps all.
@@ -165,32 +190,6 @@ func (t leadershipTable) visitPairs(visit func(r, other *leadershipRecord)) {
 	}
 }
 
-// findLastContinuations returns, by ID, the latest leadership that continues each one, directly or not, or else itself.
-func (t leadershipTable) findLastContinuations() map[uint64]*leadershipRecord {
-	last := map[uint64]*leadershipRecord{}
-	for _, r := range t {
-		if known := last[r.Id]; known == nil || r.Last.IsAfter(known.Last) {
-			last[r.Id] = r
-		}
-	}
-	type continuation struct{ id, predecessorID uint64 }
-	var continuations []continuation
-	t.visitPairs(func(r, other *leadershipRecord) {
-		if r.isContinuationOf(other) {
-			continuations = append(continuations, continuation{r.Id, other.Id})
-		}
-	})
-	for isChanged := true; isChanged; {
-		isChanged = false
-		for _, c := range continuations {
-			if last[c.id].isLaterThan(last[c.predecessorID]) {
-				last[c.predecessorID], isChanged = last[c.id], true
-			}
-		}
-	}
-	return last
-}
-
 // isNeeded reports whether a base has keys of r, and neither ignores its log nor supersedes the messages with mapVersion.
 func (h *history) isNeeded(r *leadershipRecord, mapVersion uint64) bool {
 	return slices.ContainsFunc(h.findBases(r.Span), func(base *recoverypb.Base) bool {
@@ -198,37 +197,125 @@ func (h *history) isNeeded(r *leadershipRecord, mapVersion uint64) bool {
 	})
 }
 
-// judgeForks compares the leaderships. The proof can concern other keys than those of the bases, because the children
-// of a split in one history overlap no position of the other.
+// judgeForks compares the leaderships. Restored voters elect leaders even if they were started by mistake.
 func (h *history) judgeForks() forkVerdict {
+	v := h.orderLeaderships(h.leaderships)
+	idleStartMs := h.findIdleForkStartMs(v)
+	if idleStartMs != 0 {
+		active := maps.Clone(h.leaderships)
+		maps.DeleteFunc(active, func(_ leadershipKey, r *leadershipRecord) bool { return r.minStartMs >= idleStartMs })
+		v = h.orderLeaderships(active)
+		for key, r := range h.leaderships {
+			if active[key] == nil {
+				v.addTruncation(truncation{r, r})
+			}
+		}
+		v.isAmbiguous = true
+	}
+	isNeeded := map[uint64]bool{}
+	for _, r := range h.leaderships {
+		isNeeded[r.Id] = isNeeded[r.Id] || h.isNeeded(r, math.MaxUint64)
+	}
+	maps.DeleteFunc(v.truncations, func(_ uint64, t truncation) bool { return !isNeeded[t.successor.Id] && !isNeeded[t.discarded.Id] })
+	return v
+}
+
+// findIdleForkStartMs returns the first election of a history that v keeps although no row of any range has changed
+// since, or zero. It is also zero if voters have returned, and for undelete, which follows the running history.
+func (h *history) findIdleForkStartMs(v forkVerdict) (idleStartMs int64) {
+	for _, t := range v.truncations {
+		if t.isTotal() || h.bases[0].ReplayFromMs != 0 {
+			return 0
+		}
+		startMs := t.successor.minStartMs
+		for _, other := range v.truncations {
+			if other.successor.minStartMs > max(t.discarded.maxStartMs, t.discarded.maxCompleteMs) {
+				startMs = min(startMs, other.successor.minStartMs)
+			}
+		}
+		if startMs > h.lastChangeMs && h.isNeeded(t.discarded, t.discarded.maxMapVersion) {
+			idleStartMs = min(cmp.Or(idleStartMs, startMs), startMs)
+		}
+	}
+	return idleStartMs
+}
+
+// orderLeaderships applies rules 1 to 5. The proof can concern other keys than those of the bases, because the children
+// of a split in one history overlap no position of the other.
+func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 	isIncarnationForked := map[uint64]bool{}
-	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
+	table.visitPairs(func(r, other *leadershipRecord) {
 		if !r.canFollow(other) && !other.canFollow(r) {
 			isIncarnationForked[getIncarnation(r.First)] = true
 		}
 	})
+	earlier := map[*leadershipRecord][]*leadershipRecord{}
+	table.visitPairs(func(r, other *leadershipRecord) {
+		if isIncarnationForked[getIncarnation(r.First)] && r.isLaterThan(other) {
+			earlier[r] = append(earlier[r], other)
+		}
+	})
 	v := forkVerdict{truncations: map[uint64]truncation{}}
-	findLastContinuations := sync.OnceValue(h.leaderships.findLastContinuations)
-	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
-		if !isIncarnationForked[getIncarnation(r.First)] || !r.isLaterThan(other) || r.canFollow(other) {
-			return
+	predecessors := map[*leadershipRecord][]*leadershipRecord{}
+	// The latest come first, so that a leadership is judged before it discards others.
+	for _, r := range slices.SortedFunc(maps.Keys(earlier), func(a, b *leadershipRecord) int { return cmp.Compare(b.minStartMs, a.minStartMs) }) {
+		own, isTruncated := v.truncations[r.Id]
+		if isTruncated && own.isTotal() {
+			continue
 		}
-		if last := findLastContinuations(); last[other.Id].isLaterThan(last[r.Id]) {
-			r, other = other, r
+		predecessors[r] = r.listPredecessors(earlier[r])
+		for _, other := range earlier[r] {
+			if len(predecessors[r]) == 1 && r.bypassesLeadership(other, predecessors[r][0]) {
+				if isTruncated && slices.Contains(predecessors[own.successor], other) { // The voters have returned again.
+					continue
+				}
+				v.addTruncation(truncation{other, other})
+				// The successor of r can come from a copy of either history.
+				v.isAmbiguous = v.isAmbiguous || isTruncated && own.successor.resumesWithin(other) && h.isNeeded(other, other.maxMapVersion)
+			} else if !r.canFollow(other) {
+				v.addTruncation(truncation{other, r})
+			}
 		}
-		known, isKnown := v.truncations[other.Id]
-		if (!isKnown || known.successor.First.IsAfter(r.First)) && (h.isNeeded(r, math.MaxUint64) || h.isNeeded(other, math.MaxUint64)) {
-			v.truncations[other.Id] = truncation{other, r}
-		}
+	}
+	table.visitPairs(func(r, other *leadershipRecord) {
+		v.isAmbiguous = v.isAmbiguous || !v.isSeparated(r, other, predecessors[r]) && h.isNeeded(r, r.maxMapVersion) && h.isNeeded(other, other.maxMapVersion)
 	})
-	h.leaderships.visitPairs(func(r, other *leadershipRecord) {
-		v.isAmbiguous = v.isAmbiguous || !v.isSeparated(r, other) && h.isNeeded(r, r.maxMapVersion) && h.isNeeded(other, other.maxMapVersion)
-	})
+	if v.isAmbiguous {
+		clear(v.truncations)
+	}
 	return v
 }
 
+// bypassesLeadership reports whether r has returned to the history of predecessor, from which other had forked.
+func (r *leadershipRecord) bypassesLeadership(other, predecessor *leadershipRecord) bool {
+	return other.Id != predecessor.Id && other.isLaterThan(predecessor) && !other.canFollow(predecessor) &&
+		(r.hasSameDigest(predecessor.Leadership) || r.getResumePosition().IsAfter(other.getResumePosition()))
+}
+
+// resumesWithin reports whether the resume position of r is among those that other has logged.
+func (r *leadershipRecord) resumesWithin(other *leadershipRecord) bool {
+	return r.getResumePosition().IsAfter(other.getResumePosition()) && !r.getResumePosition().IsAfter(other.Last)
+}
+
+func (t truncation) isTotal() bool {
+	return t.discarded == t.successor
+}
+
+// addTruncation keeps t unless its leadership has one that discards more.
+func (v forkVerdict) addTruncation(t truncation) {
+	known, isKnown := v.truncations[t.discarded.Id]
+	isPreferred := t.isTotal()
+	if isKnown && t.isTotal() == known.isTotal() {
+		isPreferred = cmp.Or(t.successor.First.Compare(known.successor.First), t.successor.getResumePosition().Compare(known.successor.getResumePosition())) < 0
+	}
+	if !isKnown || isPreferred {
+		v.truncations[t.discarded.Id] = t
+	}
+}
+
 // isSeparated reports whether r, unless it is truncated, fits into one history with what remains of other.
-func (v forkVerdict) isSeparated(r, other *leadershipRecord) bool {
+// predecessors are those of r.
+func (v forkVerdict) isSeparated(r, other *leadershipRecord, predecessors []*leadershipRecord) bool {
 	if _, isTruncated := v.truncations[r.Id]; isTruncated {
 		return true
 	}
@@ -236,11 +323,17 @@ func (v forkVerdict) isSeparated(r, other *leadershipRecord) bool {
 	if !isTruncated {
 		return r.canFollow(other) || other.canFollow(r) && !r.isLaterThan(other)
 	}
+	if t.isTotal() {
+		return !slices.Contains(predecessors, other)
+	}
 	if other.canFollow(r) && !r.isLaterThan(other) { // r precedes the fork.
 		return true
 	}
+	if r.canFollow(other) && !other.Last.IsAfter(t.successor.getResumePosition()) { // This span of other precedes the fork.
+		return true
+	}
 	// The voters of the discarded history can have returned, and continued its chain of links.
-	continuesDiscarded := r.Id != t.successor.Id && r.firstPrevious.IsAfter(t.successor.getResumePosition()) && r.firstPrevious.Compare(other.lastLinked) == 0
+	continuesDiscarded := r.Id != t.successor.Id && r.firstPrevious.IsAfter(t.successor.getResumePosition()) && slices.Contains(predecessors, other)
 	return r.isLaterThan(other) && !continuesDiscarded
 }
 

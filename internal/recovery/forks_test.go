@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -28,7 +29,7 @@ func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
 		}
 		table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
 	}
-	return (&history{bases: []*recoverypb.Base{{}}, leaderships: table}).judgeForks()
+	return (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 }
 
 func TestJudgeForks(t *testing.T) {
@@ -66,28 +67,56 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 39, first: 40, last: 50, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
 		}},
-		"a return to the discarded history": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
+		"a return to the discarded history": {resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
 			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
 		}},
-		"a return to several leaderships that only digests show": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{3: 9}, leaderships: []testLeadership{
+		"a return with a repeated link, past several longer leaderships": {resumeIndexes: map[uint64]uint64{2: 9, 3: 25}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 14, startMs: 1, extentID: 1},
+			{previous: 14, first: 15, last: 30, startMs: 2, extentID: 2},
+			{previous: 9, first: 10, last: 70, startMs: 3, extentID: 3},
+			{previous: 70, first: 71, last: 80, startMs: 4, extentID: 4},
+			{previous: 25, first: 60, last: 65, startMs: 5, extentID: 5},
+		}},
+		"a return that a digest proves": {resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, lastDigest: 8},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3, precedingDigests: []uint32{7}},
+		}},
+		"no return, as a digest proves": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
+			{previous: 9, first: 10, last: 50, startMs: 2, extentID: 2, lastDigest: 8},
+			{previous: 20, first: 51, last: 60, startMs: 3, extentID: 3, precedingDigests: []uint32{8}},
+		}},
+		"a leadership that can continue either history": {isAmbiguous: true, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
+			{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3},
+		}},
+		"a return to several leaderships that only digests show": {resumeIndexes: map[uint64]uint64{3: 9}, leaderships: []testLeadership{
 			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1, lastDigest: 5},
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, lastDigest: 6, precedingDigests: []uint32{5}},
 			{previous: 18, first: 21, last: 30, startMs: 3, extentID: 3, lastDigest: 7, precedingDigests: []uint32{6}},
 			{previous: 9, first: 10, last: 60, startMs: 4, extentID: 4, lastDigest: 8, precedingDigests: []uint32{5}},
 			{previous: 28, first: 31, last: 40, startMs: 5, extentID: 5, precedingDigests: []uint32{7}},
 		}},
-		"a second return": {resumeIndexes: map[uint64]uint64{0: 9, 2: 12}, leaderships: []testLeadership{
-			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
-			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
-			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
-			{previous: 12, first: 13, last: 14, startMs: 4, extentID: 4},
-		}},
-		"two histories whose links end at one position": {isAmbiguous: true, resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+		"two histories whose links end at one position": {isAmbiguous: true, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
 			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+		}},
+		"two returns": {resumeIndexes: map[uint64]uint64{0: 9, 2: 12}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+			{previous: 12, first: 13, last: 15, startMs: 4, extentID: 4},
+		}},
+		"a return and then a copy of either history": {isAmbiguous: true, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 40, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+			{previous: 15, first: 16, last: 18, startMs: 4, extentID: 4},
 		}},
 	} {
 		verdict := judgeTestLeaderships(test.leaderships...)
@@ -98,6 +127,28 @@ func TestJudgeForks(t *testing.T) {
 		if !maps.Equal(resumeIndexes, test.resumeIndexes) || verdict.isAmbiguous != test.isAmbiguous {
 			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, verdict.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
 		}
+	}
+}
+
+func TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous(t *testing.T) {
+	table := leadershipTable{}
+	addLink := func(id, extentID uint64, span *backuppb.KeySpan, first, last *backuppb.Position) {
+		table.addLink(&backuppb.Link{
+			Previous: &backuppb.Position{Generation: first.Generation, Index: first.Index - 1}, Last: last,
+			Leadership: &backuppb.Leadership{Id: id, Span: span, First: first, Last: last, StartMs: int64(id)},
+		}, extentID, 0)
+	}
+	makePosition := func(generation, index uint64) *backuppb.Position {
+		return &backuppb.Position{Generation: generation, Index: index}
+	}
+	left, right := &backuppb.KeySpan{End: []byte("m")}, &backuppb.KeySpan{Start: []byte("m")}
+	addLink(1, 2, &backuppb.KeySpan{}, makePosition(1, 2), makePosition(1, 5))
+	addLink(1, 2, left, makePosition(1, 2), makePosition(2, 20))
+	addLink(2, 1, right, makePosition(2, 7), makePosition(2, 8))
+	addLink(3, 3, left, makePosition(2, 10), makePosition(2, 12))
+	verdict := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+	if len(verdict.truncations) != 1 || verdict.isAmbiguous {
+		t.Errorf("the verdict is %+v, expected one truncation and no ambiguity", verdict)
 	}
 }
 

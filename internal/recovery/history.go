@@ -63,6 +63,8 @@ type history struct {
 	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
 	lastLegacyChangeMs int64
+	// lastChangeMs is the time of the newest batch of any range that has changed a row other than a group-local one.
+	lastChangeMs int64
 	// hasDiscardedBatch reports a replayed batch for which isBatchDiscarded holds. It requires a history with one base.
 	hasDiscardedBatch bool
 	// lastPosition is nil, or the encoded position after which changes are ignored.
@@ -202,6 +204,7 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 	defer writes.Close()
 	for _, batch := range set.Batches {
 		newestMs := batch.FindNewestTimeMs()
+		h.updateLastChange(batch, newestMs)
 		isReplayed := func(base *recoverypb.Base) bool {
 			return isBatchReplayed(base, batch.Position, newestMs, set.MapVersion)
 		}
@@ -218,6 +221,21 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 		}
 	}
 	return h.scratch.Commit(writes, pebble.NoSync)
+}
+
+func (h *history) updateLastChange(batch *backuppb.ChangeBatch, newestMs int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if newestMs <= h.lastChangeMs {
+		return
+	}
+	// addBatch reports a malformed batch if it is needed.
+	_ = backup.VisitChanges(batch.Changes, func(change replication.Change) error {
+		if !replication.IsLocalRow(change.Key) {
+			h.lastChangeMs = newestMs
+		}
+		return nil
+	})
 }
 
 func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, mapVersion uint64) error {

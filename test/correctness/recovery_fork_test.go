@@ -112,11 +112,40 @@ func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
 				exchangeDisks(originals)
 				laterKeys := f.putObjects(0, "later", 1)
 				time.Sleep(maxLostWrites)
-				f.loseAndRecoverMetadata(voters...)
+				if report := f.loseAndRecoverMetadata(voters...); report.Index.MayMixHistories {
+					t.Errorf("the recovery gave %+v, expected no warning", report.Index)
+				}
 				f.requireKeys(0, slices.Concat(sharedKeys, originalKeys, laterKeys), discardedKeys)
 			})
 		})
 	}
+}
+
+func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		sharedKeys := f.putObjects(0, "shared", 1)
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		f.Kill(voters...)
+		copies := f.copyNodeDisks(voters...)
+		f.Start(voters...)
+		f.waitUntilReadable(sharedKeys)
+		originalKeys := f.putObjects(0, "original", 20)
+		time.Sleep(maxLostWrites)
+		f.Kill(voters...)
+		for nodeIndex, disks := range copies {
+			f.ReplaceDisks(nodeIndex, disks)
+		}
+		f.Start(voters...)
+		f.waitUntilReadable(sharedKeys)
+		time.Sleep(maxLostWrites)
+		if report := f.loseAndRecoverMetadata(voters...); !report.Index.MayMixHistories {
+			t.Errorf("the recovery gave %+v, expected MayMixHistories", report.Index)
+		}
+		f.requireKeys(0, slices.Concat(sharedKeys, originalKeys), nil)
+	})
 }
 
 func TestRecoveryRefusesTheSurvivorsOfADiscardedHistory(t *testing.T) {
