@@ -40,6 +40,7 @@ func (n *Node) newBackupServices() (err error) {
 	common.Schema = backup.ControlSchema
 	common.Cipher = n.secretCipher
 	common.RequestCheckpoints = func(ctx context.Context) error { return backup.RequestCheckpoints(ctx, n.Control) }
+	common.RecordFork = func(ctx context.Context) error { return backup.RecordFork(ctx, n.Control) }
 	n.controlBackup = backup.NewService(common)
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
@@ -65,20 +67,49 @@ func (f *indexFork) requireServedHistory(report recovery.Report) {
 	f.requireKeys(0, f.presentKeys, f.absentKeys)
 }
 
+func (f *fixture) splitAndWriteCheckpoints() {
+	f.splitAt("a", "e", "l")
+	requestTime := time.Now()
+	requireNoError(f.t, backup.RequestCheckpoints(f.t.Context(), f.Node(0).Control))
+	f.WaitUntil(func() error {
+		if !f.hasCheckpoint(backup.IndexStore, requestTime) {
+			return errors.New("the discarded history has no checkpoint")
+		}
+		return nil
+	})
+}
+
+func TestRetentionEndsAfterAnUnrecordedFork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const checkpointPeriod = 20 * time.Second
+		f := newIndexFork(t, (*fixture).splitAndWriteCheckpoints)
+		earlier := f.listExtents(func(row *clusterpb.Extent) bool { return cluster.IsRecoveryExtent(row.Id) })
+		requireNoError(t, f.Node(0).Control.ModifyHeader(t.Context(), func(header *clusterpb.Header) {
+			settings := header.Settings
+			settings.CheckpointPeriodMs, settings.QuarantinePeriodMs, settings.CollectionIntervalMs = checkpointPeriod.Milliseconds(), 5000, 2000
+		}))
+		time.Sleep(3 * checkpointPeriod)
+		retained := f.listExtents(func(row *clusterpb.Extent) bool {
+			return row.State != clusterpb.Extent_QUARANTINED && slices.ContainsFunc(earlier, func(other *clusterpb.Extent) bool { return other.Id == row.Id })
+		})
+		if len(retained) > 0 {
+			t.Errorf("%d of %d recovery extents remain after three checkpoint periods, such as {%v}", len(retained), len(earlier), retained[0])
+		}
+		forkVersion := f.Node(0).Control.Map().Header.ForkVersion
+		f.presentKeys = append(f.presentKeys, f.putObjects(0, "later", 1)...)
+		time.Sleep(checkpointPeriod)
+		if current := f.Node(0).Control.Map().Header.ForkVersion; current != forkVersion {
+			t.Errorf("the fork was recorded again at map version %d, expected only %d", current, forkVersion)
+		}
+		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
+	})
+}
+
 func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, func(f *fixture) {
-			f.splitAt("a", "e", "l")
-			requestTime := time.Now()
-			requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
-			f.WaitUntil(func() error {
-				if !f.hasCheckpoint(backup.IndexStore, requestTime) {
-					return errors.New("the discarded history has no checkpoint")
-				}
-				return nil
-			})
-		})
+		f := newIndexFork(t, (*fixture).splitAndWriteCheckpoints)
 		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
 	})
 }

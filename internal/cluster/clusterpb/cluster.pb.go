@@ -612,7 +612,7 @@ type Header struct {
 	CompletedErasureMs int64 `protobuf:"varint,81,opt,name=completed_erasure_ms,json=completedErasureMs,proto3" json:"completed_erasure_ms,omitempty"`
 	// The recovery of recovery_incarnation has yet to reconcile the buckets and their rows. It needs cluster version 5.
 	HasUnreconciledBuckets bool `protobuf:"varint,82,opt,name=has_unreconciled_buckets,json=hasUnreconciledBuckets,proto3" json:"has_unreconciled_buckets,omitempty"`
-	// The map version at which contradicted_nodes last changed. What was archived under an earlier map can belong to a
+	// The map version at which contradicted_nodes last changed, or the retention found a fork. What was archived under an earlier map can belong to a
 	// discarded history. It needs cluster version 5.
 	ForkVersion uint64 `protobuf:"varint,83,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
 	// While recovery_hold is set: a restoration of the index has found its log incomplete, or has not reported its result.

@@ -32,6 +32,16 @@ const concurrentExtentCount = 16
 // RequestCheckpoints makes every group write a checkpoint. The recovery extents that were opened before
 // the call are then quarantined, and deleted after the quarantine period.
 func RequestCheckpoints(ctx context.Context, client *controlclient.Client) error {
+	return requestCheckpoints(ctx, client, false)
+}
+
+// RecordFork requests checkpoints that supersede all earlier checkpoints and change sets, whatever their positions.
+// It needs release.Release040.
+func RecordFork(ctx context.Context, client *controlclient.Client) error {
+	return requestCheckpoints(ctx, client, true)
+}
+
+func requestCheckpoints(ctx context.Context, client *controlclient.Client, isFork bool) error {
 	now, err := client.WaitForTime(ctx)
 	if err != nil {
 		return err
@@ -42,6 +52,9 @@ func RequestCheckpoints(ctx context.Context, client *controlclient.Client) error
 		}
 		header := m.Header.CloneVT()
 		header.CheckpointRequestedMs = now.UnixMilli()
+		if isFork {
+			header.ForkVersion = m.Version + 1
+		}
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
 }
@@ -82,7 +95,42 @@ func (r *retention) runIfDue(ctx context.Context) error {
 	// The start of a checkpoint in the future would discard the log that follows it.
 	nowMs := r.config.Clock.Now().UnixMilli()
 	manifests = slices.DeleteFunc(manifests, func(manifest *backuppb.Manifest) bool { return manifest.StartMs > nowMs+maxClockError.Milliseconds() })
-	return errors.Join(readErr, r.retireExtents(ctx, rows, findHorizon(manifests, rows)))
+	var forkErr error
+	// For the quarantine period, an operator can still return to the first history, so its archives stay.
+	settledMs := nowMs - clusterMap.Settings().QuarantinePeriodMs
+	if clusterMap.Supports(release.Release040) && hasUnrecordedFork(manifests, rows, clusterMap.Header.ForkVersion, settledMs) {
+		forkErr = r.config.RecordFork(ctx)
+	}
+	return errors.Join(readErr, forkErr, r.retireExtents(ctx, rows, findHorizon(manifests, rows)))
+}
+
+// hasUnrecordedFork reports whether the checkpoint with the highest position of some key is older than another that
+// started before settledMs, and the checkpoints of forkVersion will not supersede it. It then belongs to a discarded
+// history, and holds back the horizon. A result that wrong clocks cause costs only the checkpoints of RecordFork.
+func hasUnrecordedFork(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Extent, forkVersion uint64, settledMs int64) bool {
+	for _, store := range []string{IndexStore, ControlStore} {
+		selected := selectIntactManifests(manifests, store, rows)
+		highest := AssignKeys(&backuppb.KeySpan{}, selected, (*backuppb.Manifest).GetSpan)
+		selected = slices.DeleteFunc(selected, func(manifest *backuppb.Manifest) bool { return manifest.StartMs >= settledMs })
+		slices.SortFunc(selected, func(a, b *backuppb.Manifest) int { return cmp.Compare(b.StartMs, a.StartMs) })
+		latest := AssignKeys(&backuppb.KeySpan{}, selected, (*backuppb.Manifest).GetSpan)
+		for len(highest) > 0 && len(latest) > 0 { // Both divide all keys, so their first spans overlap.
+			used, other := highest[0].Candidate, latest[0].Candidate
+			if other != nil && other.StartMs > used.StartMs+maxClockError.Milliseconds() && other.MapVersion >= used.MapVersion && used.MapVersion >= forkVersion {
+				return true
+			}
+			if len(highest) > 1 && latest[0].Span.EndsAfter(highest[1].Span.GetStart()) {
+				highest = highest[1:]
+			} else if latest = latest[1:]; len(latest) > 0 && !highest[0].Span.Overlaps(latest[0].Span) {
+				highest = highest[1:]
+			}
+		}
+	}
+	return false
+}
+
+func selectIntactManifests(manifests []*backuppb.Manifest, store string, rows map[uint64]*clusterpb.Extent) []*backuppb.Manifest {
+	return SelectManifests(manifests, store, func(extentID uint64) bool { return rows[extentID] != nil && !rows[extentID].Unrecoverable })
 }
 
 // readManifests also returns those that it could read if it fails.
@@ -132,10 +180,9 @@ func canDecode(row *clusterpb.Extent, shards []drive.Shard) bool {
 // findHorizon returns the cluster time before which a recovery needs no extent that was sealed, given the extents
 // in rows. It is not positive unless every key of both stores has a checkpoint.
 func findHorizon(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Extent) (horizonMs int64) {
-	isIntact := func(extentID uint64) bool { return rows[extentID] != nil && !rows[extentID].Unrecoverable }
 	horizonMs = math.MaxInt64
 	for _, store := range []string{IndexStore, ControlStore} {
-		for _, assignment := range AssignKeys(&backuppb.KeySpan{}, SelectManifests(manifests, store, isIntact), (*backuppb.Manifest).GetSpan) {
+		for _, assignment := range AssignKeys(&backuppb.KeySpan{}, selectIntactManifests(manifests, store, rows), (*backuppb.Manifest).GetSpan) {
 			horizonMs = min(horizonMs, assignment.Candidate.GetStartMs()-maxClockError.Milliseconds())
 			// The checkpoint's own extents stay, whatever the clock of its writer.
 			for _, chunk := range assignment.Candidate.GetChunks() {

@@ -41,6 +41,8 @@ type Config struct {
 	MaxBufferedBytes int
 	// RequestCheckpoints is set for control, whose leader also ends the retention of recovery extents.
 	RequestCheckpoints func(ctx context.Context) error
+	// RecordFork is set together with RequestCheckpoints.
+	RecordFork func(ctx context.Context) error
 }
 
 // Service writes the change log and the checkpoints of the groups that one store leads. It implements
