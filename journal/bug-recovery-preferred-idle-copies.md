@@ -17,11 +17,12 @@ Every new leader logs a link, which truncated the original history. The warning 
 
 If no row of any range has changed since the first election of the later history, that history is discarded instead, and `recover` warns. A span that ends before the fork is not ambiguous.
 
-One change on the copies still makes them the history that was served last. The log cannot tell that from a restore that the operator intended.
+One change on the copies still makes them the history that was served last. The log cannot tell that from a restore that the operator intended,
+so `recover` warns and exits with 2 whenever it leaves out logged changes that no recorded fork has superseded.
 
 ## Test
 
-`TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing` and `TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous`.
+`TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing`, `TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork` and `TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous`.
 
 ## Cost
 

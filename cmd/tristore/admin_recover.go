@@ -144,7 +144,7 @@ func describeUnfinishedRecovery(report recovery.Report, err error) error {
 // checkRecovery returns a resultError if more than the writes after the recovery point may be lost.
 func checkRecovery(report recovery.Report) error {
 	hasWarning := func(result *recovery.Result) bool {
-		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0 || result.MayMixHistories)
+		return result != nil && (len(result.Gaps) > 0 || result.LostAccessKeyCount > 0 || result.MayMixHistories || result.HasDiscardedChanges)
 	}
 	return buildResultError(hasWarning(report.Control) || hasWarning(report.Index) || report.MayOmitGaps || report.LostBucketCount+report.UncheckedGroupCount > 0, exitWarning, "the recovery has finished with warnings")
 }
@@ -242,6 +242,9 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 	}
 	if result.MayMixHistories {
 		fmt.Fprintln(output, "  WARNING: the log may have two histories, as after a restore from copies, and rows of the discarded one may have replaced later ones.")
+	}
+	if result.HasDiscardedChanges {
+		fmt.Fprintln(output, "  WARNING: the log has two histories, as after a restore from copies. Only the one that was served last was recovered; the writes of the other are missing, whatever the recovery point.")
 	}
 	if result.LostAccessKeyCount > 0 {
 		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)

@@ -357,17 +357,22 @@ func (v forkVerdict) listTruncations(keys *backuppb.KeySpan, position *backuppb.
 	return truncations
 }
 
-// removeDiscarded removes the links and the batches of a discarded history from set.
-func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) {
+// removeDiscarded removes the links and the batches of a discarded history from set, and returns those batches.
+func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) (removed []*backuppb.ChangeBatch) {
 	set.Links = slices.DeleteFunc(set.Links, func(link *backuppb.Link) bool {
 		if !v.isDiscarded(link, link.Last) {
 			return false
 		}
 		set.Batches = slices.DeleteFunc(set.Batches, func(batch *backuppb.ChangeBatch) bool {
-			return batch.Span.Overlaps(link.Span) && v.isDiscarded(link, batch.Position)
+			isDiscarded := batch.Span.Overlaps(link.Span) && v.isDiscarded(link, batch.Position)
+			if isDiscarded {
+				removed = append(removed, batch)
+			}
+			return isDiscarded
 		})
 		return true
 	})
+	return removed
 }
 
 func (v forkVerdict) isCheckpointDiscarded(manifest *backuppb.Manifest) bool {

@@ -65,6 +65,8 @@ type history struct {
 	lastLegacyChangeMs int64
 	// lastChangeMs is the time of the newest batch of any range that has changed a row other than a group-local one.
 	lastChangeMs int64
+	// hasDiscardedChanges reports that forks has removed a change which the ForkVersion of its base does not supersede.
+	hasDiscardedChanges bool
 	// hasDiscardedBatch reports a replayed batch for which isBatchDiscarded holds. It requires a history with one base.
 	hasDiscardedBatch bool
 	// lastPosition is nil, or the encoded position after which changes are ignored.
@@ -198,7 +200,16 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 	if err := set.UnmarshalVT(message); err != nil {
 		return err
 	}
-	h.forks.removeDiscarded(set)
+	for _, batch := range h.forks.removeDiscarded(set) {
+		isCurrent := func(base *recoverypb.Base) bool {
+			return !base.IgnoresLog && set.MapVersion >= base.ForkVersion && getIncarnation(batch.Position) >= getIncarnation(base.Position)
+		}
+		if slices.ContainsFunc(h.findBases(batch.Span), isCurrent) && hasKeyChange(batch) {
+			h.mutex.Lock()
+			h.hasDiscardedChanges = true
+			h.mutex.Unlock()
+		}
+	}
 	h.addLinks(set, extentID)
 	writes := h.scratch.Database().NewBatch()
 	defer writes.Close()
@@ -226,16 +237,18 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 func (h *history) updateLastChange(batch *backuppb.ChangeBatch, newestMs int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if newestMs <= h.lastChangeMs {
-		return
+	if newestMs > h.lastChangeMs && hasKeyChange(batch) {
+		h.lastChangeMs = newestMs
 	}
-	// addBatch reports a malformed batch if it is needed.
-	_ = backup.VisitChanges(batch.Changes, func(change replication.Change) error {
-		if !replication.IsLocalRow(change.Key) {
-			h.lastChangeMs = newestMs
-		}
+}
+
+// hasKeyChange reports whether batch changes a row other than a group-local one, or is malformed.
+func hasKeyChange(batch *backuppb.ChangeBatch) (isFound bool) {
+	err := backup.VisitChanges(batch.Changes, func(change replication.Change) error {
+		isFound = isFound || !replication.IsLocalRow(change.Key)
 		return nil
 	})
+	return isFound || err != nil
 }
 
 func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, mapVersion uint64) error {

@@ -45,6 +45,8 @@ type Result struct {
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
 	// MayMixHistories reports that some rows can belong to the history that was discarded after a contradiction.
 	MayMixHistories bool `json:"may_mix_histories,omitempty"`
+	// HasDiscardedChanges reports that logged changes of another history were left out, although control had not recorded that fork.
+	HasDiscardedChanges bool `json:"has_discarded_changes,omitempty"`
 	// mayOmitGaps is Report.MayOmitGaps.
 	mayOmitGaps bool
 }
@@ -432,7 +434,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 		if header.RecoveryHold == "" || header.RecoveryIncarnation != job.incarnation { // A concurrent command has continued.
 			return
 		}
-		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories)
+		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories || result.HasDiscardedChanges)
 		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry.
 			header.RecoveryPointMs = result.Point.UnixMilli()
 		}
@@ -584,6 +586,7 @@ func (r *Result) addPoint(pointMs int64) {
 func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	r.GroupCount += response.GetGroupCount()
 	r.MayMixHistories = r.MayMixHistories || response.GetMayMixHistories()
+	r.HasDiscardedChanges = r.HasDiscardedChanges || response.GetHasDiscardedChanges()
 	r.RowCount += response.GetRowCount()
 	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
 	r.addPoint(response.GetPointMs())

@@ -244,7 +244,7 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		if err := r.checkCallerVersion(ctx, h); err != nil {
 			return err
 		}
-		r.response.MayMixHistories = h.forks.isAmbiguous
+		r.response.MayMixHistories, r.response.HasDiscardedChanges = h.forks.isAmbiguous, h.hasDiscardedChanges
 		for _, base := range h.bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {

@@ -110,7 +110,11 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newIndexFork(t, (*fixture).splitAndWriteCheckpoints)
-		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
+		report := f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...)
+		f.requireServedHistory(report)
+		if !report.Index.HasDiscardedChanges {
+			t.Errorf("the recovery gave %+v, expected HasDiscardedChanges", report.Index)
+		}
 	})
 }
 
@@ -143,8 +147,8 @@ func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
 				exchangeDisks(originals)
 				laterKeys := f.putObjects(0, "later", 1)
 				time.Sleep(maxLostWrites)
-				if report := f.loseAndRecoverMetadata(voters...); report.Index.MayMixHistories {
-					t.Errorf("the recovery gave %+v, expected no warning", report.Index)
+				if report := f.loseAndRecoverMetadata(voters...); report.Index.MayMixHistories || report.Index.HasDiscardedChanges != (discardedCount > 0) {
+					t.Errorf("the recovery gave %+v, expected only a warning of %d discarded changes", report.Index, discardedCount)
 				}
 				f.requireKeys(0, slices.Concat(sharedKeys, originalKeys, laterKeys), discardedKeys)
 			})
@@ -223,7 +227,11 @@ func TestContradictedReplicasHideNoChangesFromTheLog(t *testing.T) {
 			f.presentKeys = append(f.presentKeys, f.putObjects(0, prefix, 1)...)
 			time.Sleep(maxLostWrites)
 		}
-		f.requireServedHistory(f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...))
+		report := f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...)
+		f.requireServedHistory(report)
+		if report.Index.HasDiscardedChanges {
+			t.Errorf("the recovery gave %+v, expected no warning after a recorded fork", report.Index)
+		}
 	})
 }
 

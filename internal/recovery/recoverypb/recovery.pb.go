@@ -777,17 +777,18 @@ func (x *RestoreRequest) GetIsDryRun() bool {
 }
 
 type RestoreResponse struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	GroupCount         uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	RowCount           uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	PointMs            int64                  `protobuf:"varint,3,opt,name=point_ms,json=pointMs,proto3" json:"point_ms,omitempty"`                                      // Every change before this cluster time was recovered. Zero if unknown.
-	Gaps               []*backuppb.KeySpan    `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                            // The keys of which the log lacks changes that precede recovered ones.
-	GapIntervals       []*backuppb.Gap        `protobuf:"bytes,12,rep,name=gap_intervals,json=gapIntervals,proto3" json:"gap_intervals,omitempty"`                       // The same keys, with their times.
-	UndecodableStripes []string               `protobuf:"bytes,13,rep,name=undecodable_stripes,json=undecodableStripes,proto3" json:"undecodable_stripes,omitempty"`     // Those of the log that may hold changes after point_ms.
-	LostAccessKeyCount uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"` // Those that another root key had encrypted.
-	MayMixHistories    bool                   `protobuf:"varint,50,opt,name=may_mix_histories,json=mayMixHistories,proto3" json:"may_mix_histories,omitempty"`           // The log has two histories, and does not show which was served last.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	GroupCount          uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	RowCount            uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	PointMs             int64                  `protobuf:"varint,3,opt,name=point_ms,json=pointMs,proto3" json:"point_ms,omitempty"`                                        // Every change before this cluster time was recovered. Zero if unknown.
+	Gaps                []*backuppb.KeySpan    `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                              // The keys of which the log lacks changes that precede recovered ones.
+	GapIntervals        []*backuppb.Gap        `protobuf:"bytes,12,rep,name=gap_intervals,json=gapIntervals,proto3" json:"gap_intervals,omitempty"`                         // The same keys, with their times.
+	UndecodableStripes  []string               `protobuf:"bytes,13,rep,name=undecodable_stripes,json=undecodableStripes,proto3" json:"undecodable_stripes,omitempty"`       // Those of the log that may hold changes after point_ms.
+	LostAccessKeyCount  uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"`   // Those that another root key had encrypted.
+	MayMixHistories     bool                   `protobuf:"varint,50,opt,name=may_mix_histories,json=mayMixHistories,proto3" json:"may_mix_histories,omitempty"`             // The log has two histories, and does not show which was served last.
+	HasDiscardedChanges bool                   `protobuf:"varint,51,opt,name=has_discarded_changes,json=hasDiscardedChanges,proto3" json:"has_discarded_changes,omitempty"` // Changes of another history were left out, and no recorded fork had superseded them.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
@@ -872,6 +873,13 @@ func (x *RestoreResponse) GetLostAccessKeyCount() uint64 {
 func (x *RestoreResponse) GetMayMixHistories() bool {
 	if x != nil {
 		return x.MayMixHistories
+	}
+	return false
+}
+
+func (x *RestoreResponse) GetHasDiscardedChanges() bool {
+	if x != nil {
+		return x.HasDiscardedChanges
 	}
 	return false
 }
@@ -1226,7 +1234,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIds\x12D\n" +
 	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKey\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\xe3\x02\n" +
+	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\x97\x03\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -1236,7 +1244,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rgap_intervals\x18\f \x03(\v2\x14.tristore.backup.GapR\fgapIntervals\x12/\n" +
 	"\x13undecodable_stripes\x18\r \x03(\tR\x12undecodableStripes\x121\n" +
 	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\x12*\n" +
-	"\x11may_mix_histories\x182 \x01(\bR\x0fmayMixHistories\"\xaf\x01\n" +
+	"\x11may_mix_histories\x182 \x01(\bR\x0fmayMixHistories\x122\n" +
+	"\x15has_discarded_changes\x183 \x01(\bR\x13hasDiscardedChanges\"\xaf\x01\n" +
 	"\x0fSurvivorRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x125\n" +

@@ -289,6 +289,7 @@ func (m *RestoreResponse) CloneVT() *RestoreResponse {
 	r.PointMs = m.PointMs
 	r.LostAccessKeyCount = m.LostAccessKeyCount
 	r.MayMixHistories = m.MayMixHistories
+	r.HasDiscardedChanges = m.HasDiscardedChanges
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*backuppb.KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -886,6 +887,9 @@ func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 		}
 	}
 	if this.MayMixHistories != that.MayMixHistories {
+		return false
+	}
+	if this.HasDiscardedChanges != that.HasDiscardedChanges {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1807,6 +1811,18 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDiscardedChanges {
+		i--
+		if m.HasDiscardedChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.MayMixHistories {
 		i--
 		if m.MayMixHistories {
@@ -2459,6 +2475,9 @@ func (m *RestoreResponse) SizeVT() (n int) {
 		}
 	}
 	if m.MayMixHistories {
+		n += 3
+	}
+	if m.HasDiscardedChanges {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4704,6 +4723,26 @@ func (m *RestoreResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayMixHistories = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDiscardedChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDiscardedChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
