@@ -163,3 +163,16 @@ func TestForkBeforeALongUnloggedTermIsNoticed(t *testing.T) {
 		t.Error("the fork is neither truncated nor reported")
 	}
 }
+
+// The third leadership continues the first. Its first link repeats a part of either chain, and its digests reach neither.
+func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the second history is not discarded`})
+	verdict := judgeTestLeaderships(
+		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
+		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2, lastDigest: 8},
+		testLeadership{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3, precedingDigests: slices.Repeat([]uint32{9}, 16)},
+	)
+	if _, isTruncated := verdict.truncations[1]; !isTruncated {
+		t.Error("the second history is not discarded")
+	}
+}
