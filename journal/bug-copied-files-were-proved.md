@@ -16,6 +16,8 @@ A store records the birth time of its lock file, which Linux lets no program set
 No rule of the election has changed: its model already has any number of unproved replicas with any rollback.
 
 `rsync` skips a file whose size and modification time are unchanged, so the store sets the lock file's modification time once a second.
+A model that tested this fix found that `rsync --checksum` kept the empty lock file, and the deleted key was served again. The store now also gives the file a random size of up to 64 KiB,
+so a copy of it is equal in one of 65,536 restores. It truncates by path: closing a descriptor would release the lock, and a hole needs no free space. Nothing reads the size, so losing it is harmless.
 
 | Rejected | Reason |
 | --- | --- |
@@ -28,9 +30,9 @@ The rest is open. A snapshot of a drive, a filesystem or a virtual machine keeps
 Also undetected are a restore that overwrites the lock file in place (`rsync --inplace`), the return of an original in place of its copy, copies from before 0.4.0, and all copies on a filesystem without birth times.
 
 ## Test
-`TestCopiedFilesAreNotProvedByWitnesses`, `TestCopiedFilesAreProvedAgainOnceCurrent`, `TestAcceptedLossContinuesFromCopiedFiles` and `TestDriveCheckTouchesLockFileAndKeepsItsBirthTime`.
+`TestCopiedFilesAreNotProvedByWitnesses`, `TestCopiedFilesAreProvedAgainOnceCurrent`, `TestAcceptedLossContinuesFromCopiedFiles`, `TestDriveCheckResizesLockFileAndKeepsItsBirthTime` and `TestDriveCheckTouchesLockFileAndKeepsItsBirthTime`.
 On real processes and ext4, restores with `cp -a` and with `rsync -a --delete` served the deleted key before the fix, and wait after it. Images of ext4 and XFS that were copied while mounted, as a power loss leaves them, kept the birth time of a file.
 
 ## Cost
-One field in a row that release 0.3.0 preserves, and one unsynced change of an inode per store and second.
+One field in a row that release 0.3.0 preserves, and two unsynced changes of an inode per store and second.
 A store that was moved by copying, or whose lock file was deleted, does not count for an election until it is confirmed. If that leaves fewer than six proved voters and five confirmed ones, the group needs `attest`.

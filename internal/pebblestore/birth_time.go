@@ -1,6 +1,13 @@
 package pebblestore
 
-import "golang.org/x/sys/unix"
+import (
+	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxLockFileBytes is also the number of sizes, and so the odds against a copy that has the present one.
+const maxLockFileBytes = 1 << 16
 
 // ReadBirthTime returns the creation time of the inode of the database's lock file, in Unix nanoseconds, or 0 if
 // the filesystem reports none. A restart, a power loss, a rename and a change of the owner keep it. A copy of the
@@ -13,10 +20,13 @@ func (s *Store) ReadBirthTime() int64 {
 	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
 }
 
-// touchLockFile advances its modification time, so that a restore that skips unmodified files replaces it.
+// touchLockFile advances its modification time and changes its size, so that a restore replaces it whether it compares
+// times, sizes or contents. The file is a hole, which needs no space. It is not opened: closing it would release the lock.
 func (s *Store) touchLockFile() {
 	if s.hasOSFiles() {
-		_ = unix.Utimes(s.pinned.lockPath, nil) // The next sync reports a failed drive.
+		// The next sync reports a failed drive.
+		_ = unix.Truncate(s.pinned.lockPath, 1+rand.Int64N(maxLockFileBytes))
+		_ = unix.Utimes(s.pinned.lockPath, nil)
 	}
 }
 
