@@ -36,8 +36,6 @@ What remains:
   case leaves the same records as one history whose clock stepped back between two elections, so times alone discard nothing. It also warns if a leadership continues the links of both histories, and no digest decides.
 - It cannot see a fork below cluster version 5, or one whose discarded history ends over 16 entries before the first leadership that the other has logged. That takes a
   first leader that is replaced within 2 s, and has committed more entries than the whole discarded history of its range. Listing the digests of all unlogged entries was not attempted.
-- A running minority whose voters were replaced in the discarded history was not contradicted in one setup: health showed only `VOTER_DOWN` and `REPLICA_UNVERIFIED`.
-  The cause is unknown. A recovery no longer depends on the contradiction.
 
 ## Test
 

@@ -80,6 +80,7 @@ type replica struct {
 	protectedIndex uint64
 	// isCommitTermUnknown is set while only a snapshot or a descriptor, and no leader, has reported the commit index.
 	isCommitTermUnknown bool
+	forkPoll            forkPoll
 
 	// historyPoll is nil once the history is verified.
 	historyPoll *historyPoll
@@ -219,6 +220,7 @@ func (r *replica) processInput() {
 func (r *replica) tick() bool {
 	if !r.isFrozen {
 		r.tickVerification()
+		r.tickForkPoll()
 	}
 	switch {
 	case r.retirement != nil:

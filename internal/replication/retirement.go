@@ -57,17 +57,25 @@ func (r *replica) retire(descriptor *Descriptor) {
 
 // addNodes makes the following rounds ask the voters of descriptor too.
 func (t *retirement) addNodes(descriptor *Descriptor) {
-	for _, nodeID := range descriptor.VoterNodeIDs() {
-		if !slices.Contains(t.nodeIDs, nodeID) {
-			t.nodeIDs = append(t.nodeIDs, nodeID)
-		}
-	}
+	t.nodeIDs = appendVoterNodeIDs(t.nodeIDs, descriptor)
 }
 
-func (r *replica) pollSuccessors() {
-	for _, nodeID := range r.retirement.nodeIDs {
+// appendVoterNodeIDs appends the nodes of the voters of descriptor that nodeIDs lacks.
+func appendVoterNodeIDs(nodeIDs []uint32, descriptor *Descriptor) []uint32 {
+	for _, nodeID := range descriptor.VoterNodeIDs() {
+		if !slices.Contains(nodeIDs, nodeID) {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+func (r *replica) pollSuccessors() { r.requestSuccessors(r.retirement.nodeIDs, r.retirement.key) }
+
+func (r *replica) requestSuccessors(nodeIDs []uint32, key []byte) {
+	for _, nodeID := range nodeIDs {
 		r.host.queueMessage(nodeID, &pb.Message{
-			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: r.retirement.key,
+			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: key,
 			Index: r.hardState.commit,
 		})
 	}
@@ -95,6 +103,9 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 		if recent := response.TermHistory.GetPositions(); len(recent) > 0 && request.Index != 0 && request.Index <= recent[len(recent)/2].Index {
 			response.TermHistory = r.log.prependTermArchive(response.TermHistory)
 		}
+		if isHolder && !r.isFrozen && r.leaderID != 0 {
+			response.History = r.log.encodePosition(r.hardState.commit)
+		}
 	}
 	h.reply(nodeID, request, response)
 }
@@ -117,7 +128,11 @@ func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) boo
 
 func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	r, descriptor := h.replicaTable.byGroupID[response.GroupId], response.GroupDescriptor
-	if r == nil || r.retirement == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
+	if r != nil && r.retirement == nil {
+		r.handleForkPollResponse(nodeID, response)
+		return
+	}
+	if r == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
 		return
 	}
 	if !r.checkSuccessorHistory(nodeID, response) {

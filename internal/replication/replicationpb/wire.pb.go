@@ -65,10 +65,10 @@ const (
 	MessageKind_KIND_CHECKSUM_VERDICT MessageKind = 17
 	// The log of the leader of term ends at index, before the recipient's commit index.
 	MessageKind_KIND_COMMIT_MISSING MessageKind = 18
-	// From a removed replica to a store: asks for the owner of the key in context.
+	// From a removed or leaderless replica to a store: asks for the owner of the key in context.
 	MessageKind_KIND_SUCCESSOR_REQUEST MessageKind = 19
 	// The newest group_descriptor with that key. Unless reject is set, the store has a verified replica of it.
-	// A replica of the requester's group adds its term_history.
+	// A replica of the requester's group adds its term_history and, if it is verified and has a leader, its last committed position as history.
 	MessageKind_KIND_SUCCESSOR_RESPONSE MessageKind = 20
 	// From a replica with a quorum read: the ID of its poll in nonce. Only a confirmed replica responds.
 	MessageKind_KIND_POSITION_REQUEST MessageKind = 21
