@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
+	"golang.org/x/sys/unix"
 
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -210,7 +211,8 @@ func (s *Store) makeOptions() *pebble.Options {
 			s.failure.set(fmt.Errorf("background job of Pebble: %w", err))
 			if s.isOpening.Load() { // The listener holds Pebble's mutex, for which no commit waits yet.
 				s.fs.servesEmptyTables.Store(true)
-				time.Sleep(flushRetryDelay)
+				// time.Sleep would deadlock on virtual time, which does not advance while another job waits for that mutex.
+				_ = unix.Nanosleep(new(unix.NsecToTimespec(flushRetryDelay.Nanoseconds())), nil) // A signal may shorten it.
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

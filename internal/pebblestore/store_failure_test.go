@@ -304,6 +304,22 @@ func TestStartWithAQueuedIngestionReturnsAfterIOErrors(t *testing.T) {
 	}
 }
 
+// Virtual time does not advance while a goroutine waits for the mutex that the listener holds.
+func TestRetryDelayOfAStartNeedsNoVirtualTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		image := newStoreImage(t)
+		opened, err := image.open(image.disk)
+		image.requireNoError(err)
+		defer opened.Close()
+		opened.isOpening.Store(true)
+		startTime := time.Now()
+		opened.options.EventListener.BackgroundError(syscall.EIO)
+		if delay := time.Since(startTime); delay != 0 {
+			t.Errorf("the listener waited for %v of virtual time", delay)
+		}
+	})
+}
+
 func TestStartWithAQueuedIngestionOverADamagedTableReturns(t *testing.T) {
 	image := newStoreImage(t)
 	original := makeDiskWithQueuedIngestion(image)
