@@ -27,17 +27,18 @@ func TestAcceptedLossReadsObjectsThatWereMovedFromDisconnectedDrives(t *testing.
 func TestAcceptedLossKeepsMovedObjectsWhoseSourceFilesArePartlyDeleted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		settings := map[string]string{"group_width": "12", "repack_group_width": "12"}
+		settings := map[string]string{"group_width": "12", "repack_group_width": "12", "extent_max_age": "2s"}
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: settings})
 		// The group of locator has a second extent, whose files remain on the drained drives.
 		var keys []string
 		var locator *clusterpb.Locator
 		extentIDsByGroup := map[uint32]uint64{}
 		for number := 0; locator == nil; number++ {
-			if number == 100 {
+			if number > len(f.Node(0).Control.Map().Groups) {
 				t.Fatal("no group has two extents with objects")
 			}
-			keys = append(keys, f.putObjects(number%len(f.ListNodes()), fmt.Sprintf("photo%d-", number), 1)...)
+			time.Sleep(5 * time.Second) // Each object gets another extent.
+			keys = append(keys, f.putObjects(0, fmt.Sprintf("photo%d-", number), 1)...)
 			row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[number]})
 			requireNoError(t, err)
 			extentID := row.Locators[0].ExtentId
