@@ -24,7 +24,7 @@ The unreleased tree reached 26 s with checkpoints that share stripes, which chan
 
 ## Test
 
-`TestRecoveryExtentsOfHundredsOfRangesExpireWithinShortErasurePeriod` uses the shortest accepted period, and so does the simulation. `TestShortestAcceptedErasurePeriodIsMet` covers the refusal.
+`TestRecoveryExtentsOfHundredsOfRangesExpireWithinShortErasurePeriod` uses the shortest accepted period. The simulation stores 30 s during its faults, so that erasures overlap them, and one minute afterwards. `TestShortestAcceptedErasurePeriodIsMet` covers the refusal.
 
 ## Cost
 

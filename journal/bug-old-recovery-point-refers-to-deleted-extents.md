@@ -19,6 +19,7 @@ While a heartbeat reports a recovery point older than 10 s, control extends ever
 The first attempt made an exception while a drive was full, because the log stopped at the reserve of clients, and a full cluster would never have freed space.
 Every deletion in a full cluster was therefore unprotected. The log now continues in the reserve, below the limit of compaction, and so do the checkpoints that end a gap.
 Other checkpoints still wait, because they could take the space that compaction needs.
+That second attempt had no exception, and [a full cluster could never free space](bug-change-log-exhausted-the-reserve.md). The exception now applies only to an exhausted reserve, and remains a known issue.
 
 Control does not know the lag of a node that it does not hear. For that case, and for an accepted loss, `recover` lists the shard files, audits the index against them, prints every key whose data is gone, and exits with 2. The extent table alone
 does not suffice, because its recovered rows can precede the deletion too. Nor do the drives of the group: after an accepted loss from copies that
@@ -27,9 +28,8 @@ predate a drain, the only files are on other drives. Such objects are unreadable
 ## Test
 
 `TestQuarantineLastsUntilTheLogHasTheDeletion` and `TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry`. The second removes the shard files itself,
-because the extent would otherwise stay, and also requires the exact list. `TestAcceptedLossFromBeforeADrainKeepsTheMovedFiles` covers the drain. `TestFullClusterKeepsTheExtentsOfItsRecoveryPoint` and `TestFullClusterArchivesDeletionsAndFreesTheirSpace` cover full drives.
+because the extent would otherwise stay, and also requires the exact list. `TestAcceptedLossFromBeforeADrainKeepsTheMovedFiles` covers the drain. `TestFullClusterWithAReserveWaitsForItsLog` and `TestFullClusterArchivesDeletionsAndFreesTheirSpace` cover full drives. `TestFullClusterKeepsTheExtentsOfItsRecoveryPoint` exhausts the reserve, and is expected to fail.
 
 ## Cost
 
-A late log delays the freeing of space and erasures. A cluster whose reserve is exhausted in two sites, or is too small for the checkpoints that end a gap, needs more drives before a deletion frees space.
-Drives of 0.3.0 refuse the log their reserve, so that also applies to a full cluster until two sites are upgraded. After the cluster serves again, `recover` lists all shard files and scans the index before it returns.
+A late log delays the freeing of space and erasures. Drives of 0.3.0 refuse the log their reserve, so a full cluster frees no space during the upgrade until two sites have the new release. After the cluster serves again, `recover` lists all shard files and scans the index before it returns.

@@ -57,3 +57,24 @@ func TestFullClusterArchivesDeletionsAndFreesTheirSpace(t *testing.T) {
 		f.WaitUntil(func() error { return f.checkFilesDeleted(secondExtentID) })
 	})
 }
+
+func TestFullClusterWhoseLogHasExhaustedTheReserveFreesSpace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, extentID := deleteWithFailedLog(t)
+		f.fillDrives(drive.ClassRepack, -1<<20)
+		f.WaitUntil(func() error { return f.checkFilesDeleted(extentID) })
+	})
+}
+
+func TestFullClusterWithAReserveWaitsForItsLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, extentID := deleteWithFailedLog(t)
+		f.fillDrives(drive.ClassRepack, 1<<20)
+		time.Sleep(time.Minute)
+		if f.checkFilesDeleted(extentID) == nil {
+			t.Error("the full cluster deleted an extent of its recovery point")
+		}
+	})
+}

@@ -27,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // No extent is allocated after the copies, so the data drives do not reveal the rollback.
@@ -338,6 +339,7 @@ func TestHungDriveHidesNoOtherDriveFromARecovery(t *testing.T) {
 
 func TestFullClusterKeepsTheExtentsOfItsRecoveryPoint(t *testing.T) {
 	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full cluster deleted an extent of its recovery point`})
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _, extentID := deleteWithFailedLog(t)
 		f.setDrivesFull(true)

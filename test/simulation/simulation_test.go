@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
@@ -167,6 +168,11 @@ func runSchedule(t *testing.T, seed uint64) {
 	initialSettings := callAdminUntilSuccess(s, adminapi.GetSettings, adminapi.Empty{}).Values
 	if phaseRandom.IntN(3) == 0 {
 		s.extendQuarantine()
+	} else if options.Settings["erasure_period"] != "" {
+		// A cluster keeps this period from release 0.3.0, and its cycle fits into faultDuration.
+		s.waitUntil("erasure_period is 30 s", func() error {
+			return s.cluster.Node(0).Control.ModifyHeader(s.t.Context(), func(header *clusterpb.Header) { header.Settings.ErasurePeriodMs = 30_000 })
+		})
 	}
 
 	tasks := []func(context.Context){func(ctx context.Context) { s.sendDeletions(ctx, 500*time.Millisecond) }}
@@ -174,6 +180,9 @@ func runSchedule(t *testing.T, seed uint64) {
 		tasks = append(tasks, func(ctx context.Context) { s.runCommands(ctx, rand.New(rand.NewPCG(seed, 12)), time.Second) })
 	}
 	checkOptions := s.runPlan(tasks...)
+	if s.deletions.quarantineStart.IsZero() && options.Settings["erasure_period"] != "" {
+		s.changeSettings(map[string]string{"erasure_period": options.Settings["erasure_period"]})
+	}
 	if hasMetadataLoss(seed) {
 		s.readBack(checkOptions)
 		s.loseAndRecoverMetadata(rand.New(rand.NewPCG(seed, 9)))

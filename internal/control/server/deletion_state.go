@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
@@ -50,8 +51,20 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 // quarantine lasts at least that long, because a recovery would undo the deletions and relocations that its proof rests on.
 func (l *leader) computeRecoveryPointAgeMs() int64 {
 	lag := l.liveness.findRecoveryLag()
-	if lag <= cluster.MaxRecoveryPointAge {
+	if lag <= cluster.MaxRecoveryPointAge || l.isOutOfSpace() {
 		return 0
 	}
 	return (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
+}
+
+// isOutOfSpace reports that no group accepts uploads, and that a drive has less space than compaction leaves. The log
+// may then wait for the space that the quarantined extents hold.
+func (l *leader) isOutOfSpace() bool {
+	m := l.getMap()
+	for _, group := range m.Groups {
+		if schedule.IsGroupWritable(m, group) {
+			return false
+		}
+	}
+	return l.liveness.hasExhaustedDrive(m)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/drive"
 )
 
 const (
@@ -114,6 +115,20 @@ func (l *liveness) findRecoveryLag() (lag time.Duration) {
 		}
 	}
 	return lag
+}
+
+// hasExhaustedDrive reports whether an online drive has less space than compaction must leave.
+func (l *liveness) hasExhaustedDrive(m *cluster.Map) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range l.nodes {
+		for _, report := range record.heartbeat.Drives {
+			if m.IsDriveOnline(report.Id) && int64(report.AvailableBytes) < drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *liveness) isWriterDead(writerID uint64, lease time.Duration) bool {
