@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -69,16 +70,16 @@ func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 	synctest.Test(t, func(t *testing.T) {
 		settings := map[string]string{"group_width": "12", "repack_group_width": "12"}
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: settings})
-		keys := f.putObjects(0, "photo", 1)
+		keys, locator := f.putObjectsUntil(func(extentID uint64) bool {
+			return !disconnectsDrives || f.areOtherGroupsDecodableWithoutHalf(cluster.ExtentGroupID(extentID))
+		})
 		time.Sleep(maxLostWrites)
 		copies := f.copyIndexDisks()
 		control := f.Node(0).Control
-		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[0]})
-		requireNoError(t, err)
-		groupID := cluster.ExtentGroupID(row.Locators[0].ExtentId)
+		groupID := cluster.ExtentGroupID(locator.ExtentId)
 		before := control.Map()
 		requireNoError(t, control.ModifyHeader(t.Context(), func(header *clusterpb.Header) { header.Settings.QuarantinePeriodMs = 5000 }))
-		f.drainHalfOfGroup(row.Locators[0])
+		f.drainHalfOfGroup(locator)
 		hasFiles := func(driveID uint64) bool {
 			files, err := drive.NewClient(f.Node(0).Transport).ListShardFiles(t.Context(), drive.LocateDrive(before, driveID), groupID)
 			return err != nil || len(files) > 0
@@ -98,6 +99,33 @@ func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 		}
 		f.requireAcceptedLossKeepsKeys(keys)
 	})
+}
+
+// putObjectsUntil writes through one gateway after another until isSuitable accepts the extent of an object, whose locator it returns.
+func (f *fixture) putObjectsUntil(isSuitable func(extentID uint64) bool) (keys []string, locator *clusterpb.Locator) {
+	for number := range 100 {
+		keys = append(keys, f.putObjects(number%len(f.ListNodes()), fmt.Sprintf("photo%d-", number), 1)...)
+		row, err := f.Node(0).Index.Get(f.t.Context(), index.Key{BucketID: f.BucketID, Name: keys[number]})
+		requireNoError(f.t, err)
+		if isSuitable(row.Locators[0].ExtentId) {
+			return keys, row.Locators[0]
+		}
+	}
+	f.t.Fatalf("none of %d objects has a suitable extent", len(keys))
+	return nil, nil
+}
+
+// areOtherGroupsDecodableWithoutHalf reports whether only groupID needs the drives of its first six slots.
+// A recovery refuses an undecodable group, and restores no move of a group without files.
+func (f *fixture) areOtherGroupsDecodableWithoutHalf(groupID uint32) bool {
+	groups := f.Node(0).Control.Map().Groups
+	isConnected := func(driveID uint64) bool { return !slices.Contains(groups[groupID].DriveIds[:6], driveID) }
+	for _, group := range groups {
+		if group.Id != groupID && !erasure.DefaultGeometry(len(group.DriveIds)).IsDecodable(cluster.SelectSlots(group, isConnected)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *fixture) copyIndexDisks() map[int]testcluster.Disks {
