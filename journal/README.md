@@ -6,14 +6,17 @@ Each entry says who found the bug, how it showed, its cause, the fix with any fa
 The README lists those that are still [open](../README.md#known-issues).
 
 - [A restored copy of an abandoned store forgot its rollback](bug-abandoned-copy-forgot-its-rollback.md)
+- [A download that the gateway aborted was not logged](bug-aborted-slow-download-was-not-logged.md)
 - [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
 - [`attest --accept-data-loss` made the last nodes discard their stores](bug-accepted-loss-discarded-last-stores.md)
 - [An accepted loss stopped the cluster, and found no store to restore on](bug-accepted-loss-finds-no-store.md)
+- [A recovery from old copies lost objects that a drain had moved](bug-accepted-loss-forgot-moved-slots.md)
 - [An accepted loss also lost the objects that were repacked since the copies](bug-accepted-loss-loses-repacked-objects.md)
 - [An accepted loss of data reissued IDs](bug-accepted-loss-starts-no-incarnation.md)
 - [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
 - [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
 - [`tristore admin` sent its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
+- [The audit was silent about extents that have a row but no files](bug-audit-silent-about-undecodable-extents.md)
 - [The periodic audit skipped the ranges of an unreachable cell](bug-audit-skipped-an-unreachable-cell.md)
 - [`tristore bench` ignored the wrong answers of its preload](bug-bench-ignored-wrong-answers-in-its-preload.md)
 - [A blocked log kept nodes on a deposed control leader](bug-blocked-log-keeps-deposed-leader.md)
@@ -22,6 +25,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`admin buckets` omitted delete markers](bug-bucket-usage-omits-delete-markers.md)
 - [A bulk deletion overflowed the buffer of the change log](bug-bulk-deletion-overflowed-change-buffer.md)
 - [Concurrent DeleteObjects requests exceeded memory_limit](bug-bulk-deletions-exceed-memory.md)
+- [The change log exhausted the reserve of a full cluster, which then freed no space](bug-change-log-exhausted-the-reserve.md)
 - [A range move dropped changes from the log](bug-change-log-gap-after-move.md)
 - [A restart of all replicas left a gap in the change log](bug-change-log-gap-after-restart.md)
 - [The change log of a leader without control stopped](bug-change-log-stops-without-control.md)
@@ -33,10 +37,14 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A brief step of the clocks expired objects and ended quarantines](bug-clock-steps-expired-objects.md)
 - [A node died when the reader of its log exited](bug-closed-log-ends-node.md)
 - [Collection was quadratic in one key's versions](bug-collection-is-quadratic-in-versions.md)
+- [A lifecycle configuration was refused, and then ran](bug-committed-configuration-was-reported-as-refused.md)
 - [A completed erasure becomes incomplete again](bug-completed-erasure-becomes-incomplete.md)
 - [A correct completion got InvalidPart](bug-completion-refuses-resent-part.md)
+- [Concurrent creations exceeded the limit of access keys](bug-concurrent-creations-exceeded-the-key-limit.md)
 - [A container formatted the mount point of an unmounted drive](bug-container-formatted-unmounted-drive.md)
+- [Stores that were restored from copies of their files served deleted objects](bug-copied-files-were-proved.md)
 - [A copy named a source version that it had not copied](bug-copy-named-wrong-source-version.md)
+- [A copy to a hot key reported its provisional time](bug-copy-of-a-hot-key-reported-its-provisional-time.md)
 - [After a change of leader, a copy reported a time that its object did not have](bug-copy-reports-wrong-last-modified.md)
 - [A drive that corrupted every block kept its slots](bug-corrupting-drive-is-never-failed.md)
 - [A gateway that was cut off from control accepted revoked keys](bug-cut-off-gateway-kept-revoked-keys.md)
@@ -55,6 +63,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`tristore dev` formed no cluster beside an existing root key](bug-dev-waited-for-a-creation-permit.md)
 - [A running node kept a drained drive from being unmounted](bug-drained-drive-cannot-be-unmounted.md)
 - [A transient failure cancelled a drive's drain](bug-drive-failure-cancelled-drain.md)
+- [A dry run of undelete listed several null versions of a key](bug-dry-run-listed-two-null-versions.md)
 - [An early release made a recovery deny its loss](bug-early-release-hides-loss.md)
 - [An empty cluster formed on the bare mount points of all drives](bug-empty-cluster-formed-on-bare-mount-points.md)
 - [An empty or malformed value was taken for an absent one](bug-empty-value-taken-for-absent.md)
@@ -79,6 +88,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [HAProxy answered requests for the key _ready](bug-haproxy-answers-key-ready.md)
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
+- [Health hid a stalled change log while control was unavailable](bug-health-hid-stalled-log-without-control.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
 - [One hung drive blocked the rollback check, and every PUT](bug-hung-drive-blocks-rollback-check.md)
 - [A hung drive hid all drives of its node from a recovery](bug-hung-drive-hid-its-node-from-recovery.md)
@@ -105,6 +115,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [One undecodable stripe delayed the repair of its extent's other stripes](bug-lost-stripe-delayed-repair.md)
 - [Maintenance deferred the rebuild of a replaced drive](bug-maintenance-deferred-replaced-drive.md)
 - [Many dangling keys made every recovery fail](bug-many-dangling-keys-blocked-recovery.md)
+- [A minority with other replica IDs was never contradicted](bug-minority-was-never-contradicted.md)
 - [A secret in the position of an access key ID reached the trace and the logs](bug-misplaced-secret-logged.md)
 - [A missing node name was reported as an error of `rack`](bug-missing-node-name-was-blamed-on-rack.md)
 - [A new administrator's key got 401](bug-new-administrator-key-refused.md)
@@ -115,6 +126,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
 - [During an upgrade, a self-copy of the null version undid a deletion](bug-null-self-copy-undoes-deletion.md)
 - [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
+- [The admin command of 0.3.0 left a recovery unfinished](bug-old-admin-command-left-recovery-unfinished.md)
 - [A recovery point older than the quarantine refers to deleted extents](bug-old-recovery-point-refers-to-deleted-extents.md)
 - [Old index drives served the abandoned history](bug-old-stores-serve-after-recovery.md)
 - [One DeleteObjects overflowed a small buffer of the change log](bug-one-deletion-request-overflowed-change-buffer.md)
@@ -124,6 +136,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Reads that overload the drives time out instead of getting `SlowDown`](bug-overloaded-reads-time-out.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
 - [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)
+- [A paused gateway reported that the client was too slow](bug-paused-gateway-blamed-the-client.md)
 - [One paused node blocked the changes of `tristore admin`](bug-paused-node-blocks-admin-changes.md)
 - [Paused packing stopped compaction on nearly full drives](bug-paused-packing-stops-compaction.md)
 - [A pre-split moved a range to a cell that balancing would refuse](bug-presplit-moved-range-to-unfit-cell.md)
@@ -134,15 +147,19 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Repair stayed stopped after its rate was raised](bug-raised-rate-is-ignored.md)
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
 - [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)
+- [Reads kept a range dated in the future after a correction](bug-reads-kept-the-time-floor-ahead.md)
 - [Rebalancing filled a site that was 60% full](bug-rebalancing-filled-a-site.md)
 - [Rebalancing oscillated on drives with few extents](bug-rebalancing-oscillates.md)
 - [A slot whose drive filled during its rebuild was not reassigned](bug-rebuild-stays-on-full-drive.md)
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
+- [A recovery dropped a history whose voters had returned](bug-recovery-dropped-a-resumed-history.md)
 - [A recovery of control hid that a bucket is versioned](bug-recovery-hides-versioning.md)
 - [A partial recovery left a half-deleted bucket](bug-recovery-leaves-half-deleted-bucket.md)
 - [A recovery moved a version to another one's bytes, whose seed matched by chance](bug-recovery-matched-a-seed-by-chance.md)
+- [A recovery missed the copies that the collector had moved out of an undecodable extent](bug-recovery-missed-evacuated-records.md)
 - [A recovery moved a row to other bytes with its version ID](bug-recovery-moved-row-to-other-bytes.md)
 - [The output of `recover` hid or misdated losses](bug-recovery-output-hides-losses.md)
+- [A recovery preferred copies that had only started](bug-recovery-preferred-idle-copies.md)
 - [A recovery preferred the log of a discarded history](bug-recovery-prefers-discarded-history.md)
 - [A recovery was refused without the largest site](bug-recovery-refused-without-largest-site.md)
 - [A recovery replaced voters that were only stopped](bug-recovery-replaces-stopped-voters.md)
@@ -160,15 +177,20 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
 - [The progress of a repair moved only when an extent completed](bug-repair-progress-counts-whole-extents.md)
 - [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)
+- [A repeated recovery printed a point after lost writes](bug-repeated-recovery-printed-late-point.md)
 - [A repeated recovery of control reused its incarnation](bug-repeated-recovery-reuses-incarnation.md)
 - [A test delivered a response from after its power loss](bug-response-after-simulated-power-loss.md)
 - [A restart soon after an accepted loss stopped the cluster](bug-restart-after-accepted-loss.md)
 - [A restart during an accepted loss made the recovery discard stores](bug-restart-during-accepted-loss.md)
+- [A restart with clocks that were behind revived URLs and repeated Last-Modified](bug-restart-stepped-the-time-back.md)
 - [A restarted control leader accepted the steps of wall clocks](bug-restarted-leader-accepted-clock-step.md)
 - [In an outage of control, a restarted index store took all ranges and stopped their log](bug-restarted-store-took-all-ranges.md)
 - [A control group that was restored from copies deleted later objects](bug-restored-control-deletes-later-extents.md)
 - [A restored control group can issue a bucket ID twice](bug-restored-control-reissues-bucket-id.md)
 - [A restored site and one more voter proved each other](bug-restored-site-and-voter-proved-each-other.md)
+- [The retention stopped after a fork](bug-retention-stopped-after-a-fork.md)
+- [A start of a damaged store could deadlock on virtual time](bug-retry-delay-deadlocked-on-virtual-time.md)
+- [Repair waited two minutes after a final seal](bug-retry-delay-outlasted-the-final-seal.md)
 - [A revocation through an index or storage node had no effect](bug-revocation-through-node-without-secrets.md)
 - [A revoked administrator's key created a new one](bug-revoked-administrator-changed-cluster.md)
 - [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
@@ -184,12 +206,16 @@ The README lists those that are still [open](../README.md#known-issues).
 - [After a stop of the nodes one by one, eight voters serve nothing](bug-sequential-stop-needs-the-last-voters.md)
 - [A stripe with two wrongly encoded units was unreadable](bug-several-wrong-units.md)
 - [A shutdown dropped the pending hints of garbage and damage](bug-shutdown-drops-hints.md)
+- [The simulation's operator did not attest the last five voters of a moved range](bug-simulation-counted-deleted-voters.md)
+- [After a recovery, site-lost was refused with a wrong reason](bug-site-lost-blamed-a-leader.md)
 - [Slow readers of listings blocked DeleteObjects](bug-slow-listings-block-deletions.md)
 - [A slow PUT was acknowledged despite recorded damage](bug-slow-put-ignored-recorded-damage.md)
 - [A source that timed out was chosen again for every unit](bug-slow-source-stalls-repair.md)
+- [Small corrections of the clocks refused new URLs](bug-small-corrections-refused-new-urls.md)
 - [A small step back of the clocks repeated Last-Modified](bug-small-step-back-repeated-last-modified.md)
 - [A snapshot hid a fork that was over 64 terms old](bug-snapshot-hid-old-fork.md)
 - [A snapshot overwrote another history that had the same terms](bug-snapshot-overwrites-fork-in-repeated-term.md)
+- [An overwrite just after a split repeated Last-Modified](bug-split-repeated-last-modified.md)
 - [Moves that restore the spread overfilled a smaller machine](bug-spread-moves-overfill-smaller-machine.md)
 - [A copy that waited for storage sent no status, and outlived its client](bug-stalled-copy-ignores-client.md)
 - [Intact drives stayed failed after a stall](bug-stalled-drive-stays-failed.md)
@@ -200,6 +226,9 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The status understated the age of the recovery point](bug-status-understates-recovery-lag.md)
 - [A store acknowledged writes to files that a restart would not find](bug-store-acknowledges-on-deleted-files.md)
 - [A replaced drive was removed while an open extent needed it](bug-superseded-drive-removed-early.md)
+- [Two tests expected an overwrite to keep its provisional time](bug-test-expected-the-provisional-time.md)
+- [Six safety mechanisms could be removed without a failing test](bug-tests-missed-mutations.md)
+- [Two gateways with different times drove Last-Modified minutes ahead](bug-time-floor-ran-away.md)
 - [A truncated form stored a partial object](bug-truncated-form-stores-partial-object.md)
 - [A truncated table stopped reads, and the store kept leading](bug-truncated-table-stops-reads.md)
 - [Two sites that restarted together moved the cluster time](bug-two-restarted-sites-moved-the-time.md)
@@ -211,6 +240,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)
 - [Undelete silently missed deletions after a step back](bug-undelete-missed-deletions-after-a-step-back.md)
 - [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)
+- [Undelete reported a gap on a healthy cluster](bug-undelete-reported-false-gap.md)
 - [`undelete` restored objects that were deleted before `--time`](bug-undelete-restores-earlier-deletions.md)
 - [`undelete` copied another owner's objects, or found no deleted bucket](bug-undelete-selects-wrong-buckets.md)
 - [A group that could not be fenced was not rebuilt](bug-unfenced-group-is-not-rebuilt.md)

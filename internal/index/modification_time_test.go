@@ -49,7 +49,6 @@ func TestModificationTimeDecreasesOnlyAfterCorrection(t *testing.T) {
 		f.expectSuccess(err)
 		f.split("m")
 		f.restartAndWaitForLeader("photo")
-		time.Sleep(advanceInterval)
 		f.expectStoredTime("photo", epoch, 100_000, 902_000)
 		time.Sleep(advanceInterval)
 		f.expectStoredTime("photo", epoch+1, 899_000, 903_000)
@@ -72,6 +71,29 @@ func TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp(t *testing.T) {
 		f.restartAndWaitForLeader("new")
 		time.Sleep(advanceInterval)
 		f.expectStoredTime("new", epoch, 26_000, 27_000)
+	})
+}
+
+func TestOverwriteAfterASplitAdvancesOnlyAFloorThatIsAhead(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.expectStoredTime("a", epoch, 50_000, 50_000)
+		f.expectStoredTime("z", epoch, 10_000, 50_000)
+		time.Sleep(2 * advanceInterval)
+		f.split("m")
+		f.expectStoredTime("z", epoch, 12_000, 51_000)
+		sent := makeObjectAt(2, 50_000)
+		f.putObject("a", sent)
+		expectEqual(f, "second of a write within the floor's", []int64{sent.ModifiedMs / 1000}, []int64{50})
+	})
+}
+
+func TestConfirmationOfANewerEpochLowersTheFloorAfterACorrection(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.expectStoredTime("key", epoch, 900_000, 900_000)
+		time.Sleep(advanceInterval)
+		_, err := f.client.ConfirmTime(f.ctx, makeKey("key"), epoch+1, makeObject(1), 100_000)
+		f.expectSuccess(err)
+		f.expectStoredTime("other", epoch+1, 101_000, 101_000)
 	})
 }
 

@@ -18,7 +18,7 @@ func (s *Server) raiseModificationTimes(rangeID uint64, mutations []*indexpb.Mut
 	for i, mutation := range mutations {
 		minMs := nowMs
 		if mutation.Kind == indexpb.Mutation_CONFIRM_TIME {
-			minMs = max(minMs, rangestate.ComputeMinConfirmationMs(s.host.GetStateMachine(rangeID)))
+			minMs = max(minMs, rangestate.ComputeMinConfirmationMs(s.host.GetStateMachine(rangeID), max(nowMs, mutation.ModifiedMs), mutation.Epoch))
 		}
 		if mutation.ModifiedMs == 0 || mutation.ModifiedMs >= time.UnixMilli(minMs).Truncate(time.Second).UnixMilli() {
 			continue

@@ -31,15 +31,15 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	}
 	secondMs := time.UnixMilli(mutation.ModifiedMs).Truncate(time.Second).UnixMilli()
 	floorMs := max(floor.TimeMs, secondMs)
-	if mutation.Epoch > floor.Epoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds() {
+	if isCorrection(floor.TimeMs, floor.Epoch, secondMs, mutation.Epoch) {
 		floorMs = secondMs
 	}
 	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch {
 		if floorMs != floor.TimeMs {
 			floor.TimeMs, floor.HasDeletion = floorMs, false
-			c.machine.publishTimeFloor()
 		}
 		floor.Epoch = max(floor.Epoch, mutation.Epoch)
+		c.machine.publishTimeFloor()
 		c.saveTimeFloor()
 	}
 	if mutation.ModifiedMs >= floorMs {
@@ -55,26 +55,41 @@ func (c *change) applyTimeFloor() indexpb.Status {
 	return indexpb.Status_OK
 }
 
-// floorObservation is a time floor, and the monotonic time since which this replica has had it. No row depends on it.
+// isCorrection reports whether a mutation of that second and epoch lowers the floor.
+func isCorrection(floorMs int64, floorEpoch uint64, secondMs int64, epoch uint64) bool {
+	return epoch > floorEpoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds()
+}
+
+// floorObservation is a time floor, and the monotonic time since which this replica has had its second. No row depends on it.
 type floorObservation struct {
 	timeMs int64
+	epoch  uint64
 	since  time.Time
+	// isLoaded means that the floor precedes a start, a split or a snapshot, and so can be older than since.
+	isLoaded bool
 }
 
 func (m *Machine) publishTimeFloor() {
-	m.observedFloor.Store(&floorObservation{m.timeFloor.TimeMs, time.Now()})
+	previous := m.observedFloor.Load()
+	next := &floorObservation{m.timeFloor.TimeMs, m.timeFloor.Epoch, time.Now(), previous == nil}
+	if previous != nil && previous.timeMs == next.timeMs {
+		next.since, next.isLoaded = previous.since, previous.isLoaded
+	}
+	m.observedFloor.Store(next)
 }
 
 // ComputeMinConfirmationMs returns the second after the time floor of stateMachine if that floor has lasted minAdvanceInterval,
-// and otherwise zero. A floor that is ahead of the cluster time would give one date to all overwrites until the time caught up.
+// or is ahead of timeMs and of unknown age. It returns zero otherwise, and if a confirmation with timeMs and epoch lowers the floor.
+// A floor that is ahead of the cluster time would give one date to all overwrites until the time caught up.
 // It may run concurrently with Apply.
-func ComputeMinConfirmationMs(stateMachine replication.StateMachine) int64 {
+func ComputeMinConfirmationMs(stateMachine replication.StateMachine, timeMs int64, epoch uint64) int64 {
 	hosted, isHosted := stateMachine.(hostedMachine)
 	if !isHosted || hosted.machine == nil {
 		return 0
 	}
 	floor := hosted.machine.observedFloor.Load()
-	if time.Since(floor.since) < minAdvanceInterval {
+	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded && floor.timeMs > timeMs
+	if !isDue || isCorrection(floor.timeMs, floor.epoch, time.UnixMilli(timeMs).Truncate(time.Second).UnixMilli(), epoch) {
 		return 0
 	}
 	return floor.timeMs + time.Second.Milliseconds()
