@@ -16,6 +16,10 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | 174 schedules of the extended simulation | Up to `7f0520f` | 167 passed. Five missed a very short `erasure_period`, and two had errors of the test. None lost data or answered wrongly. |
 | A history with power loss and disk faults, with the independent checker | `ce51fde` | In 111,609 requests, [one late `Last-Modified`](bug-unconfirmed-time-is-that-of-the-first-read.md) and no other violation. All 11,216 keys were read back without each site. |
 | A rolling upgrade from the 0.3.0 binary: held version, rollback, second upgrade, recovery, a site plus a drive | `ce51fde` | No violation in 107,666 requests |
+| 15 histories with 287 faults, seven layouts and power loss, with the independent checker | `05f30ba` (13), `2d54890` (2) | 682,574 requests. No loss. [One wrong error](bug-paused-gateway-blamed-the-client.md), and [late dates](bug-unconfirmed-time-is-that-of-the-first-read.md) during faults. |
+| Under load, with splits, moves and restarts, the loss of every index directory, then `recover` and `undelete` | `05f30ba` | In 16 recoveries and 32 undeletions, nothing older than the printed point differed. The oldest lost write was 7 s old. |
+| 149 simulation schedules from seed 960000 | `05f30ba` | 138 passed. Nine [missed an `erasure_period` of 30 s](bug-checkpoints-of-many-ranges-delay-erasure.md), one [waited for repair](bug-retry-delay-outlasted-the-final-seal.md), and one had [an error of the test](bug-simulation-counted-deleted-voters.md). None lost data or answered wrongly. |
+| All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected. [Six needed better tests](bug-tests-missed-mutations.md), and five did not build because the build cache was trimmed. |
 
 ## Leads
 
@@ -32,3 +36,9 @@ These were seen once or only read, and have no test.
 - An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
 - A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.
+- If an index leader's store fails while its process runs, its log extent stays open, by the code until the process ends. That can delay an erasure.
+- After a fork in which the minority has removed the majority's replicas, the majority can be the one that is contradicted. Two histories that each keep a leader are [not compared](bug-minority-was-never-contradicted.md).
+- A repeated `recover` after the refusal of a single survivor prints the time of the checkpoints as its recovery point, and exits with 2, although the log was complete.
+- One lost stripe may end the repair of a quarantined extent. A full cluster with a site down, and its upgrade, were not tested.
+- A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.
+- Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
