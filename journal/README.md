@@ -215,6 +215,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A small step back of the clocks repeated Last-Modified](bug-small-step-back-repeated-last-modified.md)
 - [A snapshot hid a fork that was over 64 terms old](bug-snapshot-hid-old-fork.md)
 - [A snapshot overwrote another history that had the same terms](bug-snapshot-overwrites-fork-in-repeated-term.md)
+- [A split or an election after a fork made `recover` mix both histories](bug-split-after-a-fork-mixed-the-histories.md)
 - [An overwrite just after a split repeated Last-Modified](bug-split-repeated-last-modified.md)
 - [Moves that restore the spread overfilled a smaller machine](bug-spread-moves-overfill-smaller-machine.md)
 - [A copy that waited for storage sent no status, and outlived its client](bug-stalled-copy-ignores-client.md)
@@ -227,7 +228,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A store acknowledged writes to files that a restart would not find](bug-store-acknowledges-on-deleted-files.md)
 - [A replaced drive was removed while an open extent needed it](bug-superseded-drive-removed-early.md)
 - [Two tests expected an overwrite to keep its provisional time](bug-test-expected-the-provisional-time.md)
-- [Six safety mechanisms could be removed without a failing test](bug-tests-missed-mutations.md)
+- [Two tests of lost moves depended on random placement](bug-tests-depended-on-random-placement.md)
+- [Seven safety mechanisms could be removed without a failing test](bug-tests-missed-mutations.md)
 - [Two gateways with different times drove Last-Modified minutes ahead](bug-time-floor-ran-away.md)
 - [A truncated form stored a partial object](bug-truncated-form-stores-partial-object.md)
 - [A truncated table stopped reads, and the store kept leading](bug-truncated-table-stops-reads.md)
@@ -237,6 +239,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An object whose time was not confirmed is dated by its first read](bug-unconfirmed-time-is-that-of-the-first-read.md)
 - [Undelete destroyed a noncurrent null version](bug-undelete-destroys-null-version.md)
 - [One failed object hid the gap warning of `undelete`](bug-undelete-failure-hides-gap.md)
+- [`undelete` silently followed a history that a recovery had discarded](bug-undelete-followed-idle-copies.md)
 - [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)
 - [Undelete silently missed deletions after a step back](bug-undelete-missed-deletions-after-a-step-back.md)
 - [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)

@@ -19,7 +19,9 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | 15 histories with 287 faults, seven layouts and power loss, with the independent checker | `05f30ba` (13), `2d54890` (2) | 682,574 requests. No loss. [One wrong error](bug-paused-gateway-blamed-the-client.md), and [late dates](bug-unconfirmed-time-is-that-of-the-first-read.md) during faults. |
 | Under load, with splits, moves and restarts, the loss of every index directory, then `recover` and `undelete` | `05f30ba` | In 16 recoveries and 32 undeletions, nothing older than the printed point differed. The oldest lost write was 7 s old. |
 | 149 simulation schedules from seed 960000 | `05f30ba` | 138 passed. Nine [missed an `erasure_period` of 30 s](bug-checkpoints-of-many-ranges-delay-erasure.md), one [waited for repair](bug-retry-delay-outlasted-the-final-seal.md), and one had [an error of the test](bug-simulation-counted-deleted-voters.md). None lost data or answered wrongly. |
-| All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected. [Six needed better tests](bug-tests-missed-mutations.md), and five did not build because the build cache was trimmed. |
+| All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected, and four more in a repetition after failed builds. [Seven needed better tests](bug-tests-missed-mutations.md). |
+| Four histories with faults and power loss, with the independent checker | `d3089a4` to `5da21ed` | No violation in 232,459 requests |
+| The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. |
 
 ## Leads
 
@@ -42,3 +44,6 @@ These were seen once or only read, and have no test.
 - One lost stripe may end the repair of a quarantined extent. A full cluster with a site down, and its upgrade, were not tested.
 - A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
+- After a fork under load, a recovery that warned of discarded changes restored one key of 1,046 that the checker could not explain.
+- Quarantines also stop waiting for a late log if an outage leaves no group writable while one drive is exhausted. The retention logs nothing when it records a fork.
+- After a correction of the clocks, the time floor twice fell one epoch late. An overwrite within 1.1 s of a start or a split may repeat a date if the time has just reached the floor.

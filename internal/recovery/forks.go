@@ -156,6 +156,15 @@ func (r *leadershipRecord) listPredecessors(earlier []*leadershipRecord) []*lead
 			return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(a.minStartMs, b.minStartMs))
 		})}
 	}
+	isExact := func(other *leadershipRecord) bool { return r.firstPrevious.Compare(other.lastLinked) == 0 }
+	if exact := slices.DeleteFunc(slices.Clone(linked), func(other *leadershipRecord) bool { return !isExact(other) }); len(exact) > 0 {
+		// Links that end exactly where those of r start exclude the other histories.
+		linked = slices.DeleteFunc(linked, func(other *leadershipRecord) bool {
+			return !slices.ContainsFunc(exact, func(match *leadershipRecord) bool {
+				return match.Id == other.Id || other.canFollow(match) && other.minStartMs > match.maxStartMs
+			})
+		})
+	}
 	return slices.DeleteFunc(slices.Clone(linked), func(other *leadershipRecord) bool {
 		return slices.ContainsFunc(linked, func(next *leadershipRecord) bool {
 			return next.Id == other.Id && next.Last.IsAfter(other.Last) || next.canFollow(other) && !next.firstPrevious.IsAfter(other.lastLinked)
@@ -240,6 +249,21 @@ func (h *history) findIdleForkStartMs(v forkVerdict) (idleStartMs int64) {
 	return idleStartMs
 }
 
+// hasForkBeforeRecovery reports whether a recovery has followed a fork that began at or after sinceMs.
+// That recovery may have kept the truncated history.
+func (h *history) hasForkBeforeRecovery(sinceMs int64) bool {
+	var lastIncarnation uint64
+	for _, r := range h.leaderships {
+		lastIncarnation = max(lastIncarnation, getIncarnation(r.First))
+	}
+	for _, t := range h.forks.truncations {
+		if getIncarnation(t.discarded.First) < lastIncarnation && t.successor.minStartMs >= sinceMs {
+			return true
+		}
+	}
+	return false
+}
+
 // orderLeaderships applies rules 1 to 5. The proof can concern other keys than those of the bases, because the children
 // of a split in one history overlap no position of the other.
 func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
@@ -250,7 +274,12 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 		}
 	})
 	earlier := map[*leadershipRecord][]*leadershipRecord{}
+	// A successor in the same history can write to an extent that is older than that of its predecessor.
+	electedEarlier := map[*leadershipRecord][]*leadershipRecord{}
 	table.visitPairs(func(r, other *leadershipRecord) {
+		if isIncarnationForked[getIncarnation(r.First)] && r.minStartMs > other.maxStartMs {
+			electedEarlier[r] = append(electedEarlier[r], other)
+		}
 		if isIncarnationForked[getIncarnation(r.First)] && r.isLaterThan(other) {
 			earlier[r] = append(earlier[r], other)
 		}
@@ -263,7 +292,7 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 		if isTruncated && own.isTotal() {
 			continue
 		}
-		predecessors[r] = r.listPredecessors(earlier[r])
+		predecessors[r] = r.listPredecessors(electedEarlier[r])
 		for _, other := range earlier[r] {
 			if len(predecessors[r]) == 1 && r.bypassesLeadership(other, predecessors[r][0]) {
 				if isTruncated && slices.Contains(predecessors[own.successor], other) { // The voters have returned again.

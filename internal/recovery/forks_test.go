@@ -106,6 +106,11 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
 			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
 		}},
+		"a successor on a store with an older extent": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
+			{previous: 9, first: 10, last: 50, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 5},
+			{previous: 20, first: 60, last: 70, startMs: 3, extentID: 3},
+		}},
 		"two returns": {resumeIndexes: map[uint64]uint64{0: 9, 2: 12}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
@@ -174,5 +179,14 @@ func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
 	)
 	if _, isTruncated := verdict.truncations[1]; !isTruncated {
 		t.Error("the second history is not discarded")
+	}
+}
+
+func TestBatchFromBeforeARecordedForkIsNotReplayed(t *testing.T) {
+	base := &recoverypb.Base{Position: &backuppb.Position{Generation: 1, Index: 10}, ForkVersion: 5}
+	for mapVersion, expected := range map[uint64]bool{4: false, 5: true} {
+		if actual := isBatchReplayed(base, &backuppb.Position{Generation: 1, Index: 20}, 1, mapVersion); actual != expected {
+			t.Errorf("the batch of map version %d is replayed: %v, expected %v", mapVersion, actual, expected)
+		}
 	}
 }

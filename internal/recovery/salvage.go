@@ -29,6 +29,9 @@ const (
 	concurrentRowReads = 32
 )
 
+// referenceTimeout bounds the index reads for the records of one extent.
+const referenceTimeout = 2 * time.Minute
+
 // UnindexedObject is the stored records of one upload to which no index row refers.
 type UnindexedObject struct {
 	// Bucket is a name, or the ID of a bucket whose creation was lost.
@@ -93,6 +96,8 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 // selectUnindexed returns the unreferenced records of row. If a stripe cannot be decoded, it returns those before it, and an error.
 func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.RecordEntry, err error) {
 	entries, scanErr := scanRecords(ctx, extentReader, row)
+	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
+	defer cancel()
 	var keys []index.Key
 	for _, entry := range entries {
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})

@@ -1,6 +1,7 @@
 package correctness
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -168,6 +169,8 @@ func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 		f.Start(voters...)
 		f.waitUntilReadable(sharedKeys)
 		originalKeys := f.putObjects(0, "original", 20)
+		since := time.Now()
+		f.deleteKeys(f.putObjects(0, "deleted", 1))
 		time.Sleep(maxLostWrites)
 		f.Kill(voters...)
 		for nodeIndex, disks := range copies {
@@ -180,6 +183,30 @@ func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 			t.Errorf("the recovery gave %+v, expected MayMixHistories", report.Index)
 		}
 		f.requireKeys(0, slices.Concat(sharedKeys, originalKeys), nil)
+		if outcomes, gaps, err := f.undeleteSince(since); err != nil || len(outcomes)+len(gaps) == 0 {
+			t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the deleted key or a gap", outcomes, gaps, err)
+		}
+	})
+}
+
+func TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		point := time.Now()
+		f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		f.loseAndRecoverMetadata(f.ListNodes()...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.Recover(t.Context()) // It gives the client its map.
+		requireNoError(t, err)
+		f.Kill(f.ListNodes()[9:]...) // The index nodes.
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+		defer cancel()
+		if _, skippedCount, err := client.ListUnindexed(ctx, point); err != nil || skippedCount == 0 {
+			t.Errorf("the listing skipped %d extents with the error %v, expected skipped extents and no error", skippedCount, err)
+		}
 	})
 }
 

@@ -1,0 +1,27 @@
+# A split or an election after a fork made `recover` mix both histories
+
+## Found
+
+By a model that tested the choice between two histories.
+
+## Symptom
+
+After one restore from snapshots under load, `recover` warned and restored 20 keys of the wrong history. In another run it never returned.
+
+## Cause
+
+A successor of the served history wrote to a log extent that was older than its predecessor's. It therefore seemed to continue the discarded history, and an ambiguous verdict discards nothing.
+The mixed rows of one key then failed every read of its references, which the list of unindexed uploads repeated without a timeout.
+
+## Fix
+
+Predecessors are chosen by their start time alone, and one whose links end exactly where those of the successor start excludes the other histories.
+The index reads for one extent have a timeout, after which it counts as not scanned.
+
+## Test
+
+`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`
+
+## Cost
+
+None.
