@@ -18,9 +18,12 @@ The mixed rows of one key then failed every read of its references, which the li
 Predecessors are chosen by their start time alone, and one whose links end exactly where those of the successor start excludes the other histories.
 The index reads for one extent have a timeout, after which it counts as not scanned.
 
+That fix is partial, as a second tester showed. Under load, a child's first link starts inside the chain of its parent, and without load both histories can end at one position. The verdict is then still ambiguous:
+`recover` warned, and up to 150 keys were wrong. Not yet tried: the first leadership of a child cannot be a return of voters, so its predecessor is the latest candidate.
+
 ## Test
 
-`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`
+`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`. `TestSplitUnderLoadAfterAForkIsNotAmbiguous` is expected to fail.
 
 ## Cost
 

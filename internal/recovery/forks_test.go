@@ -190,3 +190,29 @@ func TestBatchFromBeforeARecordedForkIsNotReplayed(t *testing.T) {
 		}
 	}
 }
+
+// The child's first link starts inside the chain of its parent, which the links of the discarded history also cover.
+func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the split has made the fork ambiguous`})
+	table := leadershipTable{}
+	makePosition := func(generation, index uint64) *backuppb.Position {
+		return &backuppb.Position{Generation: generation, Index: index}
+	}
+	addLink := func(id, groupID uint64, span *backuppb.KeySpan, previous, first, last *backuppb.Position) {
+		leadership := &backuppb.Leadership{Id: id, GroupId: groupID, Span: span, First: first, Last: last, StartMs: int64(id)}
+		table.addLink(&backuppb.Link{Previous: previous, Last: last, Leadership: leadership}, id, 0)
+	}
+	isSeparated := func() bool {
+		verdict := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		return len(verdict.truncations) == 1 && !verdict.isAmbiguous
+	}
+	addLink(1, 1, &backuppb.KeySpan{}, makePosition(1, 9), makePosition(1, 10), makePosition(1, 150))
+	addLink(2, 1, &backuppb.KeySpan{}, makePosition(1, 9), makePosition(1, 10), makePosition(1, 145))
+	if !isSeparated() {
+		t.Fatal("the histories are not separated before the split")
+	}
+	addLink(3, 2, &backuppb.KeySpan{Start: []byte("m")}, makePosition(1, 143), makePosition(2, 2), makePosition(2, 8))
+	if !isSeparated() {
+		t.Error("the split has made the fork ambiguous")
+	}
+}
