@@ -206,6 +206,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [After a stop of the nodes one by one, eight voters serve nothing](bug-sequential-stop-needs-the-last-voters.md)
 - [A stripe with two wrongly encoded units was unreadable](bug-several-wrong-units.md)
 - [A shutdown dropped the pending hints of garbage and damage](bug-shutdown-drops-hints.md)
+- [A write of the discarded history survives `recover`](bug-sibling-range-logged-a-discarded-write.md)
 - [The simulation's operator did not attest the last five voters of a moved range](bug-simulation-counted-deleted-voters.md)
 - [After a recovery, site-lost was refused with a wrong reason](bug-site-lost-blamed-a-leader.md)
 - [Slow readers of listings blocked DeleteObjects](bug-slow-listings-block-deletions.md)

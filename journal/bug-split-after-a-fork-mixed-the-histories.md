@@ -20,10 +20,11 @@ The index reads for one extent have a timeout, after which it counts as not scan
 
 That fix is partial, as a second tester showed. Under load, a child's first link starts inside the chain of its parent, and without load both histories can end at one position. The verdict is then still ambiguous:
 `recover` warned, and up to 150 keys were wrong. Not yet tried: the first leadership of a child cannot be a return of voters, so its predecessor is the latest candidate.
+The rule for exact links can also discard the served history, if only the other one ends at that position. A unit test shows that. The rule was kept, because that case mixed the histories before.
 
 ## Test
 
-`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`. `TestSplitUnderLoadAfterAForkIsNotAmbiguous` is expected to fail.
+`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`. `TestSplitUnderLoadAfterAForkIsNotAmbiguous` and `TestRepeatedLinkDiscardsNoServedLeadership` are expected to fail.
 
 ## Cost
 

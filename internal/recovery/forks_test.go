@@ -216,3 +216,40 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 		t.Error("the split has made the fork ambiguous")
 	}
 }
+
+// The third leadership continues the second, and its first link starts by chance where those of the first end.
+func TestRepeatedLinkDiscardsNoServedLeadership(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the served leadership is discarded`})
+	verdict := judgeTestLeaderships(
+		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
+		testLeadership{previous: 20, first: 60, last: 70, startMs: 3, extentID: 3},
+	)
+	if _, isTruncated := verdict.truncations[1]; isTruncated {
+		t.Error("the served leadership is discarded")
+	}
+}
+
+// Both children of a split log the pending batches of their parent, which have keys of either.
+func TestBatchThatADiscardedSiblingHasLoggedIsRemoved(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the batch of the discarded history remains`})
+	makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
+	left, right, table := &backuppb.KeySpan{End: []byte("m")}, &backuppb.KeySpan{Start: []byte("m")}, leadershipTable{}
+	var links []*backuppb.Link
+	for id := range uint64(2) {
+		leadership := &backuppb.Leadership{Id: id, Span: left, First: makePosition(10), Last: makePosition(20), StartMs: int64(id + 1)}
+		links = append(links, &backuppb.Link{Span: left, Previous: makePosition(9), Last: leadership.Last, Leadership: leadership})
+		table.addLink(links[id], id+1, 0)
+	}
+	isRemoved := func(keys *backuppb.KeySpan) bool {
+		verdict := (&history{bases: []*recoverypb.Base{{Span: keys}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		set := &backuppb.ChangeSet{Links: slices.Clone(links[:1]), Batches: []*backuppb.ChangeBatch{{Span: &backuppb.KeySpan{}, Position: makePosition(15)}}}
+		return len(verdict.removeDiscarded(set)) == 1
+	}
+	if !isRemoved(left) {
+		t.Fatal("the batch is kept for the keys of the range that has logged it")
+	}
+	if !isRemoved(right) {
+		t.Error("the batch of the discarded history remains")
+	}
+}
