@@ -36,6 +36,28 @@ func TestRecoveryKeepsAccessKeysAfterARotationOfTheRootKey(t *testing.T) {
 	})
 }
 
+// The nodes stop before they read the new file, and just after a checkpoint under the previous one.
+func TestRecoveryKeepsAccessKeysAfterARestartWithAnotherRootKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		rotated, err := callAdmin(f, 0, adminapi.RotateKey, adminapi.KeyRequest{ID: f.RootKey.AccessKey})
+		requireNoError(t, err)
+		time.Sleep(maxLostWrites)
+		f.WriteRootKeyFile(config.GenerateRootKey()) // The leader writes a checkpoint.
+		time.Sleep(3 * time.Second)
+		f.Kill(f.ListNodes()...)
+		f.WriteRootKey(config.RootKey{AccessKey: rotated.ID, SecretKey: rotated.Secret})
+		f.Start(f.ListNodes()...)
+		time.Sleep(2 * maxLostWrites)
+
+		report := f.loseAndRecoverMetadata(f.ListNodes()...)
+		if keys := f.Node(0).Control.Map().AccessKeys; len(keys) != 2 || keys[rotated.ID].GetSecret() != rotated.Secret {
+			t.Errorf("the access keys are %v and the result is %+v, expected both root keys", keys, report.Control)
+		}
+	})
+}
+
 func TestRecoveryWithAnotherRootKeyDiscardsNoAccessKeyUnasked(t *testing.T) {
 	t.Parallel()
 	for name, hasCopy := range map[string]bool{"right file": true, "discard": false} {

@@ -76,8 +76,7 @@ func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64
 	ageMs := nowMs - cluster.DiscardFutureTime(g.coverage.CheckpointMs, nowMs)
 	requestedStartMs := clusterMap.Header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
 	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
-	// The root key can also change when the process starts.
-	mayHaveOtherKey := s.config.Cipher != nil && (ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds() || s.config.Cipher.needsCheckpoint())
+	mayHaveOtherKey := s.config.Cipher != nil && s.config.Cipher.needsCheckpoint()
 	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.lacksChangeDigest || g.changedBytes >= checkpointLogBytes
 }
 

@@ -17,7 +17,8 @@ type SecretCipher struct {
 	rootSecret string
 	// aeads has one for each secret that the file has had in this process. The last one encrypts.
 	aeads []cipher.AEAD
-	// changeTime is that of the last change of rootSecret. It is zero once this process has written a later checkpoint.
+	// changeTime is that of the last change of rootSecret, or of the start, before which the file may have had another.
+	// It is zero once this process has written a later checkpoint.
 	changeTime time.Time
 }
 
@@ -31,12 +32,10 @@ func NewSecretCipher(rootSecret string) (*SecretCipher, error) {
 func (c *SecretCipher) SetSecret(rootSecret string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.aeads) > 0 {
-		if rootSecret == c.rootSecret {
-			return nil
-		}
-		c.changeTime = time.Now()
+	if len(c.aeads) > 0 && rootSecret == c.rootSecret {
+		return nil
 	}
+	c.changeTime = time.Now()
 	key := sha256.Sum256([]byte("tristore recovery 1\x00" + rootSecret))
 	block, err := aes.NewCipher(key[:])
 	if err != nil {

@@ -53,7 +53,6 @@ type Service struct {
 	// Each writer belongs to one job of Run.
 	logWriter                 *archive.Writer
 	rowWriter, manifestWriter *sharedWriter
-	startTime                 time.Time
 	// encodingBuffers holds values of type *[]byte.
 	encodingBuffers sync.Pool
 	// storeSemaphore orders the calls of storeBuffer. Unlike a mutex, a channel lets a simulated clock advance.
@@ -86,7 +85,6 @@ func NewService(config Config) *Service {
 		logWriter:       logWriter,
 		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
 		manifestWriter:  newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
-		startTime:       time.Now(),
 		storeSemaphore:  make(chan struct{}, 1),
 		flushRequests:   make(chan struct{}, 1),
 		encodingBuffers: sync.Pool{New: func() any { return new([]byte) }},
