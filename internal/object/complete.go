@@ -55,6 +55,9 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 	if err != nil {
 		return Info{}, err
 	}
+	if err := s.checkPartDurability(ctx, parts); err != nil {
+		return Info{}, translateError(err)
+	}
 	versions := make([]*indexpb.PartVersion, len(parts))
 	for i, part := range parts {
 		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}

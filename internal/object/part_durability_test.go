@@ -1,0 +1,37 @@
+package object
+
+import (
+	"testing"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+func TestIntactSlotsOmitOnlyKnownLosses(t *testing.T) {
+	// Slot 0 has failed. Slots 1 and 2 are online, slots 3 to 5 are offline, and slots 2 and 3 are being rebuilt.
+	clusterMap := &cluster.Map{Drives: map[uint64]*clusterpb.Drive{}, Nodes: map[uint32]*clusterpb.Node{0: {}, 1: {Down: true}}}
+	group := &clusterpb.Group{Generation: 2}
+	group.SetRebuildingSlots(erasure.SlotSetOf(2, 3))
+	for driveID := range uint64(6) {
+		clusterMap.Drives[driveID] = &clusterpb.Drive{State: clusterpb.Drive_ACTIVE, NodeId: uint32(driveID / 3)}
+		group.DriveIds = append(group.DriveIds, driveID)
+	}
+	clusterMap.Drives[0].State = clusterpb.Drive_FAILED
+	damaged := &clusterpb.Extent{State: clusterpb.Extent_SEALED, BlockCount: 1, DamageReports: []*clusterpb.DamageReport{{Slot: 4}}}
+	damaged.SetMissingSlots(erasure.SlotSetOf(1, 3, 4, 5))
+	for name, test := range map[string]struct {
+		row      *clusterpb.Extent
+		expected erasure.SlotSet
+	}{
+		"unknown":                   {nil, erasure.SlotSetOf(1, 4, 5)},
+		"open before a replacement": {&clusterpb.Extent{GroupGeneration: 1}, erasure.SlotSetOf(1, 4, 5)},
+		"open on present drives":    {&clusterpb.Extent{GroupGeneration: 2}, erasure.SlotSetOf(1, 2, 3, 4, 5)},
+		"rebuilt":                   {&clusterpb.Extent{State: clusterpb.Extent_SEALED, BlockCount: 1}, erasure.SlotSetOf(1, 2, 3, 4, 5)},
+		"damaged":                   {damaged, erasure.SlotSetOf(2, 5)},
+	} {
+		if actual := findIntactSlots(clusterMap, group, test.row); actual != test.expected {
+			t.Errorf("%s: the intact slots are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
