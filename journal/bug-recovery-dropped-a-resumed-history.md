@@ -14,16 +14,13 @@ Leaderships were ordered only by their own times and extents, so the one of the 
 
 ## Fix
 
-The predecessor of a leadership is the one whose last digest it has, or else the only one whose chain of links it continues. The leaderships between the two that conflict
-with the predecessor are discarded whole, and truncate nothing. An ambiguous verdict has no truncations, so its result is that of the highest positions.
+Only a leadership that the last one descends from truncates others. An ambiguous verdict has no truncations, so its result is that of the highest positions.
 A first version required a link that follows the last change exactly, although a new leader can repeat links, and kept its truncations when it was ambiguous.
-
-What remains: if both histories end near one position, and the returning leader has over 16 unlogged entries, its records are the same whichever it continues. `recover` then mixes them and warns.
-With writes up to the stop and on the snapshots, 1 of 6 runs on real processes was ambiguous and kept the snapshots' keys too; its leaderships were not inspected. More digests in each link would decide it, and were not attempted.
+A second chose a predecessor by the digests of 16 entries, or else by the chain of links, and was ambiguous in 1 of 6 runs on real processes. A leadership now [lists its preceding terms](bug-fork-rules-guessed-from-positions.md).
 
 ## Test
 
-`TestRecoveryKeepsAHistoryWhoseVotersHaveReturned`, and `TestJudgeForks`, whose case of a return expected the wrong truncation. `TestReturnAfterALongUnloggedTermIsRecognized` is expected to fail.
+`TestRecoveryKeepsAHistoryWhoseVotersHaveReturned`, and `TestJudgeForks`, whose case of a return expected the wrong truncation. `TestReturnAfterALongUnloggedTermIsRecognized`.
 
 ## Cost
 

@@ -33,14 +33,13 @@ and a minority that was emptied without a contradiction. All depended on control
 What remains:
 
 - If the two orders disagree, or a later leadership has lower positions without a proof, as after the retention has deleted the start of the fork, `recover` only warns. The second
-  case leaves the same records as one history whose clock stepped back between two elections, so times alone discard nothing. It also warns if a leadership continues the links of both histories, and no digest decides.
-- It cannot see a fork below cluster version 5, or one whose discarded history ends over 16 entries before the first leadership that the other has logged. That takes a
-  first leader that is replaced within 2 s, and has committed more entries than the whole discarded history of its range. Listing the digests of all unlogged entries was not attempted.
+  case leaves the same records as one history whose clock stepped back between two elections, so times alone discard nothing.
+- It cannot see a fork below cluster version 5. A fork before a long unlogged term was [fixed later](bug-fork-rules-guessed-from-positions.md).
 
 ## Test
 
 `TestRecoveryIgnoresTheLogOfAContradictedMinority`, `TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory`, `TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions`,
-`TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction`, those of `test/correctness/recovery_fork_test.go`, and `TestJudgeForks`. `TestForkBeforeALongUnloggedTermIsNoticed` is expected to fail.
+`TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction`, those of `test/correctness/recovery_fork_test.go`, and `TestJudgeForks`.
 
 ## Cost
 

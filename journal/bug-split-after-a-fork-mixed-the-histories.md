@@ -15,17 +15,18 @@ The mixed rows of one key then failed every read of its references, which the li
 
 ## Fix
 
-Predecessors are chosen by their start time alone, and one whose links end exactly where those of the successor start excludes the other histories.
 The index reads for one extent have a timeout, after which it counts as not scanned.
 
-That fix is partial, as a second tester showed. Under load, a child's first link starts inside the chain of its parent, and without load both histories can end at one position. The verdict is then still ambiguous:
-`recover` warned, and up to 150 keys were wrong. Not yet tried: the first leadership of a child cannot be a return of voters, so its predecessor is the latest candidate.
-The rule for exact links can also discard the served history, if only the other one ends at that position. A unit test shows that. The rule was kept, because that case mixed the histories before.
+A first fix chose the predecessor whose links end exactly where those of the successor start. Under load, a child's first link starts inside the chain of its parent, and without load both histories
+can end at one position, so up to 150 keys were still wrong. By a coincidence of positions, that rule could also discard the served history. Positions cannot identify a history, so all rules on the ends of links were deleted.
+A leadership now [lists its preceding terms](bug-fork-rules-guessed-from-positions.md), and a child inherits those of its parent.
+
+Each child of a split logs the pending batches of its parent whole. A node dropped the truncations of the ranges that it did not restore, and so replayed a discarded sibling's batch. It now keeps them.
 
 ## Test
 
-`TestJudgeForks`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`. `TestSplitUnderLoadAfterAForkIsNotAmbiguous` and `TestRepeatedLinkDiscardsNoServedLeadership` are expected to fail.
+`TestSplitUnderLoadAfterAForkIsNotAmbiguous`, `TestRepeatedLinkDiscardsNoServedLeadership`, `TestBatchThatADiscardedSiblingHasLoggedIsRemoved`, `TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead`.
 
 ## Cost
 
-None.
+After a fork of any range, every restoring node reads the log twice.

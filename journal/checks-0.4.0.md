@@ -39,7 +39,7 @@ These were seen once or only read, and have no test.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
 - A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.
 - If an index leader's store fails while its process runs, its log extent stays open, by the code until the process ends. That can delay an erasure.
-- After a fork in which the minority has removed the majority's replicas, the majority can be the one that is contradicted. Two histories that each keep a leader are [not compared](bug-minority-was-never-contradicted.md).
+- After a fork in which the minority has removed the majority's replicas, the majority can be the one that is contradicted. No row is deleted, and the runbook covers it. Two histories that each keep a leader are [not compared](bug-minority-was-never-contradicted.md).
 - A repeated `recover` after the refusal of a single survivor prints the time of the checkpoints as its recovery point, and exits with 2, although the log was complete.
 - One lost stripe may end the repair of a quarantined extent. A full cluster with a site down, and its upgrade, were not tested.
 - A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.

@@ -20,14 +20,14 @@ import (
 // Voters that are restored from copies can start a second history, whose positions repeat those of the first. Each
 // link and each checkpoint therefore names the leadership that wrote it.
 //
-//  1. In one history, the leaderships of a key have disjoint positions and equal history digests. Two that do not
-//     prove a fork, whatever the clocks. Nothing is discarded without that proof.
+//  1. In one history, the leaderships of a key have disjoint positions, nested spans and the same terms. Two that do
+//     not prove a fork, whatever the clocks. Nothing is discarded without that proof.
 //  2. A leadership is later than another if both its start time and its extents are. A restored voter has restarted,
 //     so it writes to extents that were allocated after those of the discarded history.
-//  3. A later leadership discards what the earlier ones have written from its own start on.
-//  4. Voters can return to an earlier history. A leadership that continues it discards the conflicting ones in between,
-//     which then discard nothing.
-//  5. Any other disagreement between that order and the positions is reported as ambiguous, and nothing is discarded.
+//  3. The last leadership of a key is served, and so is each one whose term a served one lists.
+//  4. A served leadership truncates the earlier ones that it cannot follow. It has logged its own history from its
+//     resume position on, so they are not needed after that, or at all if it has none of their entries.
+//  5. Any conflict that remains is reported as ambiguous, and nothing is discarded.
 //  6. A later history in which no row has changed is discarded instead of the earlier one, and that is reported.
 
 // ErrForkedSurvivor reports surviving replicas whose history is unknown.
@@ -103,30 +103,59 @@ func (r *leadershipRecord) isLaterThan(other *leadershipRecord) bool {
 	return r.minStartMs > other.maxStartMs && r.minExtentSequence > other.maxExtentSequence
 }
 
-// findDigest returns the digest that the log of r had at the last position of other, or zero if either is unknown.
-func (r *leadershipRecord) findDigest(other *backuppb.Leadership) uint32 {
-	offset := r.First.GetIndex() - 1 - other.Last.GetIndex()
-	if r.GroupId != other.GroupId || other.Last.GetIndex() >= r.First.GetIndex() || offset >= uint64(len(r.PrecedingDigests)) || other.LastDigest == 0 {
-		return 0
+// entryEvidence tells whether the history of a leadership has an entry.
+type entryEvidence int
+
+const (
+	entryUnknown entryEvidence = iota
+	entryPresent
+	entryAbsent
+)
+
+// findEntry looks up, in the terms of r, the entry at index of the term of other.
+func (r *leadershipRecord) findEntry(other *backuppb.Leadership, index uint64) entryEvidence {
+	offset := slices.IndexFunc(r.Terms, func(term *backuppb.TermStart) bool { return term.GroupId == other.GroupId && term.Index <= index })
+	if offset < 0 || len(other.Terms) == 0 {
+		return entryUnknown
 	}
-	return r.PrecedingDigests[offset]
+	term, otherTerm := r.Terms[offset], other.Terms[0]
+	digest, otherDigest := term.SecondDigest, otherTerm.SecondDigest
+	if index == term.Index {
+		digest, otherDigest = term.FirstDigest, otherTerm.FirstDigest
+	}
+	switch {
+	case term.Index != otherTerm.Index:
+		return entryAbsent
+	case digest == 0 || otherDigest == 0:
+		return entryUnknown
+	case digest == otherDigest:
+		return entryPresent
+	}
+	return entryAbsent
 }
 
-// hasOtherDigest reports whether the log of r had another entry at the last position of other.
-func (r *leadershipRecord) hasOtherDigest(other *backuppb.Leadership) bool {
-	digest := r.findDigest(other)
-	return digest != 0 && digest != other.LastDigest
+func (r *leadershipRecord) findLastEntry(other *backuppb.Leadership) entryEvidence {
+	return r.findEntry(other, other.Last.GetIndex())
 }
 
-// hasSameDigest reports whether the log of r had the last entry of other.
-func (r *leadershipRecord) hasSameDigest(other *backuppb.Leadership) bool {
-	digest := r.findDigest(other)
-	return digest != 0 && digest == other.LastDigest
+// findFirstEntry reports entryAbsent if the history of r has no entry of other.
+func (r *leadershipRecord) findFirstEntry(other *leadershipRecord) entryEvidence {
+	if !r.First.IsAfter(other.First) || !r.canDescendFrom(other) {
+		return entryAbsent
+	}
+	return r.findEntry(other.Leadership, other.First.GetIndex())
 }
 
-// canFollow reports whether one history can have r after other.
+// canDescendFrom reports whether the group of r can be that of other or a descendant. A group keeps its start key.
+func (r *leadershipRecord) canDescendFrom(other *leadershipRecord) bool {
+	return r.GroupId == other.GroupId || bytes.Compare(r.Span.GetStart(), other.Span.GetStart()) > 0
+}
+
+// canFollow reports whether one history can have r after other. Splits only narrow the spans.
 func (r *leadershipRecord) canFollow(other *leadershipRecord) bool {
-	return r.First.IsAfter(other.Last) && !r.hasOtherDigest(other.Leadership)
+	isWider := len(other.Span.GetEnd()) > 0 && r.Span.EndsAfter(other.Span.GetEnd())
+	repeatsIndex := r.GroupId == other.GroupId && r.First.GetIndex() <= other.Last.GetIndex()
+	return r.First.IsAfter(other.Last) && r.canDescendFrom(other) && !isWider && !repeatsIndex && r.findLastEntry(other.Leadership) != entryAbsent
 }
 
 // getResumePosition returns the position after which r and its successors have logged every change of their history.
@@ -138,42 +167,14 @@ func (r *leadershipRecord) getResumePosition() *backuppb.Position {
 	return &backuppb.Position{Generation: r.First.GetGeneration(), Index: r.First.GetIndex() - 1}
 }
 
-// listPredecessors returns those of earlier that r can directly continue: the last one that a digest proves, or else
-// the last of each history whose chain of links reaches that of r. Several results therefore conflict.
-func (r *leadershipRecord) listPredecessors(earlier []*leadershipRecord) []*leadershipRecord {
-	var proven, linked []*leadershipRecord
-	for _, other := range earlier {
-		switch {
-		case !r.canFollow(other):
-		case r.hasSameDigest(other.Leadership):
-			proven = append(proven, other)
-		case r.firstPrevious != nil && other.lastLinked != nil && !r.firstPrevious.IsAfter(other.lastLinked):
-			linked = append(linked, other)
-		}
-	}
-	if len(proven) > 0 {
-		return []*leadershipRecord{slices.MaxFunc(proven, func(a, b *leadershipRecord) int {
-			return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(a.minStartMs, b.minStartMs))
-		})}
-	}
-	isExact := func(other *leadershipRecord) bool { return r.firstPrevious.Compare(other.lastLinked) == 0 }
-	if exact := slices.DeleteFunc(slices.Clone(linked), func(other *leadershipRecord) bool { return !isExact(other) }); len(exact) > 0 {
-		// Links that end exactly where those of r start exclude the other histories.
-		linked = slices.DeleteFunc(linked, func(other *leadershipRecord) bool {
-			return !slices.ContainsFunc(exact, func(match *leadershipRecord) bool {
-				return match.Id == other.Id || other.canFollow(match) && other.minStartMs > match.maxStartMs
-			})
-		})
-	}
-	return slices.DeleteFunc(slices.Clone(linked), func(other *leadershipRecord) bool {
-		return slices.ContainsFunc(linked, func(next *leadershipRecord) bool {
-			return next.Id == other.Id && next.Last.IsAfter(other.Last) || next.canFollow(other) && !next.firstPrevious.IsAfter(other.lastLinked)
-		})
-	})
+// truncation states that the history of successor lacks the end of discarded.
+type truncation struct {
+	discarded, successor *leadershipRecord
+	// resumePosition is the last position at which the changes of discarded are kept.
+	resumePosition *backuppb.Position
+	// isTotal reports that the served history has no entry of discarded.
+	isTotal bool
 }
-
-// truncation states that the history of successor lacks the end of discarded. They are equal if all of it is discarded.
-type truncation struct{ discarded, successor *leadershipRecord }
 
 // forkVerdict tells which links and checkpoints belong to a discarded history. The zero value keeps all.
 type forkVerdict struct {
@@ -181,6 +182,8 @@ type forkVerdict struct {
 	truncations map[uint64]truncation
 	// isAmbiguous reports evidence of two histories that truncations do not separate.
 	isAmbiguous bool
+	// hasReturn reports that the served history was interrupted by a discarded one.
+	hasReturn bool
 }
 
 // visitPairs calls visit for each ordered pair of leaderships of one key and incarnation.
@@ -201,9 +204,12 @@ func (t leadershipTable) visitPairs(visit func(r, other *leadershipRecord)) {
 
 // isNeeded reports whether a base has keys of r, and neither ignores its log nor supersedes the messages with mapVersion.
 func (h *history) isNeeded(r *leadershipRecord, mapVersion uint64) bool {
-	return slices.ContainsFunc(h.findBases(r.Span), func(base *recoverypb.Base) bool {
-		return !base.IgnoresLog && getIncarnation(r.First) >= getIncarnation(base.Position) && mapVersion >= base.ForkVersion
-	})
+	return slices.ContainsFunc(h.findBases(r.Span), func(base *recoverypb.Base) bool { return r.isReplayedBy(base) && mapVersion >= base.ForkVersion })
+}
+
+// isReplayedBy reports whether base reads the log of the incarnation of r.
+func (r *leadershipRecord) isReplayedBy(base *recoverypb.Base) bool {
+	return !base.IgnoresLog && getIncarnation(r.First) >= getIncarnation(base.Position)
 }
 
 // judgeForks compares the leaderships. Restored voters elect leaders even if they were started by mistake.
@@ -216,16 +222,13 @@ func (h *history) judgeForks() forkVerdict {
 		v = h.orderLeaderships(active)
 		for key, r := range h.leaderships {
 			if active[key] == nil {
-				v.addTruncation(truncation{r, r})
+				v.addTruncation(r, r)
 			}
 		}
 		v.isAmbiguous = true
 	}
-	isNeeded := map[uint64]bool{}
-	for _, r := range h.leaderships {
-		isNeeded[r.Id] = isNeeded[r.Id] || h.isNeeded(r, math.MaxUint64)
-	}
-	maps.DeleteFunc(v.truncations, func(_ uint64, t truncation) bool { return !isNeeded[t.successor.Id] && !isNeeded[t.discarded.Id] })
+	// The spans do not matter here, because each child of a split logs the pending batches of its parent whole.
+	maps.DeleteFunc(v.truncations, func(_ uint64, t truncation) bool { return !slices.ContainsFunc(h.bases, t.discarded.isReplayedBy) })
 	return v
 }
 
@@ -233,7 +236,7 @@ func (h *history) judgeForks() forkVerdict {
 // since, or zero. It is also zero if voters have returned, and for undelete, which follows the running history.
 func (h *history) findIdleForkStartMs(v forkVerdict) (idleStartMs int64) {
 	for _, t := range v.truncations {
-		if t.isTotal() || h.bases[0].ReplayFromMs != 0 {
+		if v.hasReturn || h.bases[0].ReplayFromMs != 0 {
 			return 0
 		}
 		startMs := t.successor.minStartMs
@@ -257,7 +260,7 @@ func (h *history) hasForkBeforeRecovery(sinceMs int64) bool {
 		lastIncarnation = max(lastIncarnation, getIncarnation(r.First))
 	}
 	for _, t := range h.forks.truncations {
-		if getIncarnation(t.discarded.First) < lastIncarnation && t.successor.minStartMs >= sinceMs {
+		if getIncarnation(t.discarded.First) < lastIncarnation && t.successor.minStartMs >= sinceMs && (h.isNeeded(t.discarded, math.MaxUint64) || h.isNeeded(t.successor, math.MaxUint64)) {
 			return true
 		}
 	}
@@ -273,41 +276,34 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 			isIncarnationForked[getIncarnation(r.First)] = true
 		}
 	})
-	earlier := map[*leadershipRecord][]*leadershipRecord{}
-	// A successor in the same history can write to an extent that is older than that of its predecessor.
-	electedEarlier := map[*leadershipRecord][]*leadershipRecord{}
+	earlier, isServed := map[*leadershipRecord][]*leadershipRecord{}, map[*leadershipRecord]bool{}
+	for _, r := range table {
+		isServed[r] = isIncarnationForked[getIncarnation(r.First)]
+	}
 	table.visitPairs(func(r, other *leadershipRecord) {
+		// The extents are not compared, because a successor in the same history can write to an older one.
 		if isIncarnationForked[getIncarnation(r.First)] && r.minStartMs > other.maxStartMs {
-			electedEarlier[r] = append(electedEarlier[r], other)
-		}
-		if isIncarnationForked[getIncarnation(r.First)] && r.isLaterThan(other) {
-			earlier[r] = append(earlier[r], other)
+			earlier[r], isServed[other] = append(earlier[r], other), false
 		}
 	})
-	v := forkVerdict{truncations: map[uint64]truncation{}}
-	predecessors := map[*leadershipRecord][]*leadershipRecord{}
-	// The latest come first, so that a leadership is judged before it discards others.
 	for _, r := range slices.SortedFunc(maps.Keys(earlier), func(a, b *leadershipRecord) int { return cmp.Compare(b.minStartMs, a.minStartMs) }) {
-		own, isTruncated := v.truncations[r.Id]
-		if isTruncated && own.isTotal() {
-			continue
-		}
-		predecessors[r] = r.listPredecessors(electedEarlier[r])
 		for _, other := range earlier[r] {
-			if len(predecessors[r]) == 1 && r.bypassesLeadership(other, predecessors[r][0]) {
-				if isTruncated && slices.Contains(predecessors[own.successor], other) { // The voters have returned again.
-					continue
-				}
-				v.addTruncation(truncation{other, other})
-				// The successor of r can come from a copy of either history.
-				v.isAmbiguous = v.isAmbiguous || isTruncated && own.successor.resumesWithin(other) && h.isNeeded(other, other.maxMapVersion)
-			} else if !r.canFollow(other) {
-				v.addTruncation(truncation{other, r})
+			isServed[other] = isServed[other] || isServed[r] && r.findFirstEntry(other) == entryPresent
+		}
+	}
+	v := forkVerdict{truncations: map[uint64]truncation{}}
+	for r, others := range earlier {
+		for _, other := range others {
+			// r can have only an empty entry of the served history, or an earlier time than its predecessor.
+			precedesOther := isServed[other] && r.findFirstEntry(other) == entryAbsent || r.Last.IsAfter(r.First) && other.findLastEntry(r.Leadership) == entryPresent
+			if isServed[r] && r.isLaterThan(other) && !r.canFollow(other) && !precedesOther {
+				v.addTruncation(other, r)
 			}
 		}
 	}
 	table.visitPairs(func(r, other *leadershipRecord) {
-		v.isAmbiguous = v.isAmbiguous || !v.isSeparated(r, other, predecessors[r]) && h.isNeeded(r, r.maxMapVersion) && h.isNeeded(other, other.maxMapVersion)
+		v.hasReturn = v.hasReturn || v.isTruncated(r) && !v.isTruncated(other) && r.isLaterThan(other) && !r.canFollow(other)
+		v.isAmbiguous = v.isAmbiguous || !v.isSeparated(r, other, isServed) && h.isNeeded(r, r.maxMapVersion) && h.isNeeded(other, other.maxMapVersion)
 	})
 	if v.isAmbiguous {
 		clear(v.truncations)
@@ -315,55 +311,58 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 	return v
 }
 
-// bypassesLeadership reports whether r has returned to the history of predecessor, from which other had forked.
-func (r *leadershipRecord) bypassesLeadership(other, predecessor *leadershipRecord) bool {
-	return other.Id != predecessor.Id && other.isLaterThan(predecessor) && !other.canFollow(predecessor) &&
-		(r.hasSameDigest(predecessor.Leadership) || r.getResumePosition().IsAfter(other.getResumePosition()))
+func (v forkVerdict) isTruncated(r *leadershipRecord) bool {
+	_, isTruncated := v.truncations[r.Id]
+	return isTruncated
 }
 
-// resumesWithin reports whether the resume position of r is among those that other has logged.
-func (r *leadershipRecord) resumesWithin(other *leadershipRecord) bool {
-	return r.getResumePosition().IsAfter(other.getResumePosition()) && !r.getResumePosition().IsAfter(other.Last)
-}
-
-func (t truncation) isTotal() bool {
-	return t.discarded == t.successor
-}
-
-// addTruncation keeps t unless its leadership has one that discards more.
-func (v forkVerdict) addTruncation(t truncation) {
-	known, isKnown := v.truncations[t.discarded.Id]
-	isPreferred := t.isTotal()
-	if isKnown && t.isTotal() == known.isTotal() {
-		isPreferred = cmp.Or(t.successor.First.Compare(known.successor.First), t.successor.getResumePosition().Compare(known.successor.getResumePosition())) < 0
+// addTruncation combines a truncation with the known one of discarded, so that both apply.
+func (v forkVerdict) addTruncation(discarded, successor *leadershipRecord) {
+	t, isKnown := v.truncations[discarded.Id]
+	if !isKnown {
+		t = truncation{discarded: discarded, successor: successor, resumePosition: successor.getResumePosition()}
 	}
-	if !isKnown || isPreferred {
-		v.truncations[t.discarded.Id] = t
+	if cmp.Or(successor.First.Compare(t.successor.First), cmp.Compare(successor.minStartMs, t.successor.minStartMs), discarded.Last.Compare(t.discarded.Last)) < 0 {
+		t.discarded, t.successor = discarded, successor
 	}
+	positions := []*backuppb.Position{t.resumePosition, successor.getResumePosition()}
+	if successor.findFirstEntry(discarded) == entryAbsent {
+		t.isTotal, positions = true, append(positions, discarded.getResumePosition())
+	} else if successor.findEntry(discarded.Leadership, discarded.First.GetIndex()+1) == entryAbsent {
+		positions = append(positions, discarded.First)
+	}
+	t.resumePosition = slices.MinFunc(positions, (*backuppb.Position).Compare)
+	v.truncations[discarded.Id] = t
 }
 
-// isSeparated reports whether r, unless it is truncated, fits into one history with what remains of other.
-// predecessors are those of r.
-func (v forkVerdict) isSeparated(r, other *leadershipRecord, predecessors []*leadershipRecord) bool {
-	if _, isTruncated := v.truncations[r.Id]; isTruncated {
+// keepsOnlyCommonEntry reports whether nothing remains of r after its empty first entry, which other has too.
+func (v forkVerdict) keepsOnlyCommonEntry(r, other *leadershipRecord) bool {
+	t, isTruncated := v.truncations[r.Id]
+	isEmpty := !r.Last.IsAfter(r.First) || isTruncated && !t.resumePosition.IsAfter(r.First)
+	return isEmpty && other.findEntry(r.Leadership, r.First.GetIndex()) == entryPresent
+}
+
+// isSeparated reports whether what remains of r and other is known to fit into one history.
+func (v forkVerdict) isSeparated(r, other *leadershipRecord, isServed map[*leadershipRecord]bool) bool {
+	t, isOtherTruncated := v.truncations[other.Id]
+	switch {
+	case v.truncations[r.Id].isTotal || other.isLaterThan(r): // The reverse pair decides.
 		return true
-	}
-	t, isTruncated := v.truncations[other.Id]
-	if !isTruncated {
-		return r.canFollow(other) || other.canFollow(r) && !r.isLaterThan(other)
-	}
-	if t.isTotal() {
-		return !slices.Contains(predecessors, other)
-	}
-	if other.canFollow(r) && !r.isLaterThan(other) { // r precedes the fork.
+	case isServed[r] && isServed[other] && (v.keepsOnlyCommonEntry(r, other) || v.keepsOnlyCommonEntry(other, r)):
 		return true
+	case isOtherTruncated: // Unless r is served, it can be a continuation of the discarded part.
+		return isServed[r] && (r.isLaterThan(other) || r.canFollow(other) || t.isTotal) || other.canFollow(r) || !other.Last.IsAfter(t.resumePosition)
 	}
-	if r.canFollow(other) && !other.Last.IsAfter(t.successor.getResumePosition()) { // This span of other precedes the fork.
-		return true
+	return r.canFollow(other) && !r.repeatsUnknownLinks(other) || other.canFollow(r) && !r.isLaterThan(other)
+}
+
+// repeatsUnknownLinks reports whether r has logged positions again that other had logged before all terms that r lists.
+// The two can then have different changes there.
+func (r *leadershipRecord) repeatsUnknownLinks(other *leadershipRecord) bool {
+	isListed := func(term *backuppb.TermStart) bool {
+		return term.GroupId != r.GroupId || term.Index <= other.Last.GetIndex()
 	}
-	// The voters of the discarded history can have returned, and continued its chain of links.
-	continuesDiscarded := r.Id != t.successor.Id && r.firstPrevious.IsAfter(t.successor.getResumePosition()) && slices.Contains(predecessors, other)
-	return r.isLaterThan(other) && !continuesDiscarded
+	return r.GroupId == other.GroupId && r.firstPrevious != nil && other.lastLinked.IsAfter(r.firstPrevious) && !slices.ContainsFunc(r.Terms, isListed)
 }
 
 // isDiscarded reports whether the change at position, which link covers, belongs to a discarded history. A link
@@ -373,13 +372,22 @@ func (v forkVerdict) isDiscarded(link *backuppb.Link, position *backuppb.Positio
 		return len(v.listTruncations(link.Span, position)) > 0
 	}
 	t, isTruncated := v.truncations[link.Leadership.Id]
-	return isTruncated && position.IsAfter(t.successor.getResumePosition())
+	return isTruncated && position.IsAfter(t.resumePosition) && !t.isShared(position)
+}
+
+// isShared reports whether the terms of the successor prove that it has the entry of discarded at position.
+func (t truncation) isShared(position *backuppb.Position) bool {
+	index := t.discarded.First.GetIndex()
+	if position.IsAfter(t.discarded.First) { // An earlier position can be in a parent group.
+		index = position.GetIndex()
+	}
+	return !t.isTotal && t.successor.findEntry(t.discarded.Leadership, index) == entryPresent
 }
 
 // listTruncations returns those that precede position for any of keys.
 func (v forkVerdict) listTruncations(keys *backuppb.KeySpan, position *backuppb.Position) (truncations []truncation) {
 	for _, t := range v.truncations {
-		if (t.discarded.ownsKeysOf(keys, position) || t.successor.ownsKeysOf(keys, position)) && position.IsAfter(t.successor.getResumePosition()) {
+		if (t.discarded.ownsKeysOf(keys, position) || t.successor.ownsKeysOf(keys, position)) && position.IsAfter(t.resumePosition) {
 			truncations = append(truncations, t)
 		}
 	}
@@ -406,7 +414,7 @@ func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) (removed []*backup
 
 func (v forkVerdict) isCheckpointDiscarded(manifest *backuppb.Manifest) bool {
 	t, isTruncated := v.truncations[manifest.Leadership.GetId()]
-	return isTruncated && (!t.successor.First.IsAfter(manifest.Position) || t.successor.hasOtherDigest(manifest.Leadership))
+	return isTruncated && (t.isTotal || !t.successor.First.IsAfter(manifest.Position) || t.successor.findLastEntry(manifest.Leadership) == entryAbsent)
 }
 
 // isSurvivorInDoubt reports whether the surviving replicas of base can have a discarded history. They do not if
@@ -420,7 +428,7 @@ func (v forkVerdict) isSurvivorInDoubt(base *recoverypb.Base, table leadershipTa
 		if !r.ownsKeysOf(base.Span, base.Position) {
 			continue
 		}
-		if _, isTruncated := v.truncations[r.Id]; isTruncated {
+		if v.isTruncated(r) {
 			discardedGeneration = max(discardedGeneration, r.Last.GetGeneration())
 		} else {
 			keptGeneration = max(keptGeneration, r.Last.GetGeneration())

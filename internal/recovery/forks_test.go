@@ -16,16 +16,22 @@ type testLeadership struct {
 	previous, first, last uint64
 	startMs               int64
 	extentID              uint64
-	lastDigest            uint32
-	precedingDigests      []uint32
+	// ancestors are the IDs of the leaderships whose terms it lists, in descending order.
+	ancestors  []int
+	isUnlogged bool
 }
 
 func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
 	makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
 	table := leadershipTable{}
 	for id, l := range leaderships {
-		leadership := &backuppb.Leadership{
-			Id: uint64(id), First: makePosition(l.first), Last: makePosition(l.last), StartMs: l.startMs, LastDigest: l.lastDigest, PrecedingDigests: l.precedingDigests,
+		if l.isUnlogged {
+			continue
+		}
+		leadership := &backuppb.Leadership{Id: uint64(id), First: makePosition(l.first), Last: makePosition(l.last), StartMs: l.startMs}
+		for _, termID := range append([]int{id}, l.ancestors...) {
+			digest := uint32(termID + 1)
+			leadership.Terms = append(leadership.Terms, &backuppb.TermStart{Index: leaderships[termID].first, FirstDigest: digest, SecondDigest: digest})
 		}
 		table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
 	}
@@ -41,8 +47,8 @@ func TestJudgeForks(t *testing.T) {
 		isAmbiguous   bool
 	}{
 		"one history with a repeated link and an older extent": {leaderships: []testLeadership{
-			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 2, lastDigest: 7},
-			{previous: 15, first: 22, last: 30, startMs: 2, extentID: 1, precedingDigests: []uint32{8, 7}},
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 2},
+			{previous: 15, first: 22, last: 30, startMs: 2, extentID: 1, ancestors: []int{0}},
 		}},
 		"one history with a restart at an earlier time": {leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 1},
@@ -50,14 +56,15 @@ func TestJudgeForks(t *testing.T) {
 		}},
 		"a fork with several discarded leaderships": {resumeIndexes: map[uint64]uint64{1: 9, 2: 9}, leaderships: []testLeadership{
 			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1},
-			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
-			{previous: 20, first: 40, last: 50, startMs: 3, extentID: 3},
-			{previous: 9, first: 12, last: 14, startMs: 4, extentID: 5},
-			{previous: 14, first: 15, last: 60, startMs: 5, extentID: 4},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, ancestors: []int{0}},
+			{previous: 20, first: 40, last: 50, startMs: 3, extentID: 3, ancestors: []int{1, 0}},
+			{previous: 9, first: 12, last: 14, startMs: 4, extentID: 5, ancestors: []int{0}},
+			{previous: 14, first: 15, last: 60, startMs: 5, extentID: 4, ancestors: []int{3, 0}},
 		}},
 		"a fork that only a digest shows": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
-			{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1, lastDigest: 7},
-			{previous: 9, first: 13, last: 14, startMs: 2, extentID: 2, precedingDigests: []uint32{7, 8}},
+			{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
+			{previous: 9, first: 13, last: 14, startMs: 2, extentID: 2, ancestors: []int{2}},
+			{first: 10, isUnlogged: true},
 		}},
 		"a fork whose times and extents disagree": {isAmbiguous: true, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 1},
@@ -70,24 +77,24 @@ func TestJudgeForks(t *testing.T) {
 		"a return to the discarded history": {resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
-			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3, ancestors: []int{0}},
 		}},
 		"a return with a repeated link, past several longer leaderships": {resumeIndexes: map[uint64]uint64{2: 9, 3: 25}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 14, startMs: 1, extentID: 1},
-			{previous: 14, first: 15, last: 30, startMs: 2, extentID: 2},
+			{previous: 14, first: 15, last: 30, startMs: 2, extentID: 2, ancestors: []int{0}},
 			{previous: 9, first: 10, last: 70, startMs: 3, extentID: 3},
-			{previous: 70, first: 71, last: 80, startMs: 4, extentID: 4},
-			{previous: 25, first: 60, last: 65, startMs: 5, extentID: 5},
+			{previous: 70, first: 71, last: 80, startMs: 4, extentID: 4, ancestors: []int{2}},
+			{previous: 25, first: 60, last: 65, startMs: 5, extentID: 5, ancestors: []int{1, 0}},
 		}},
 		"a return that a digest proves": {resumeIndexes: map[uint64]uint64{1: 9}, leaderships: []testLeadership{
-			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
-			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, lastDigest: 8},
-			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3, precedingDigests: []uint32{7}},
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3, ancestors: []int{0}},
 		}},
 		"no return, as a digest proves": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
-			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
-			{previous: 9, first: 10, last: 50, startMs: 2, extentID: 2, lastDigest: 8},
-			{previous: 20, first: 51, last: 60, startMs: 3, extentID: 3, precedingDigests: []uint32{8}},
+			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 50, startMs: 2, extentID: 2},
+			{previous: 20, first: 51, last: 60, startMs: 3, extentID: 3, ancestors: []int{1}},
 		}},
 		"a leadership that can continue either history": {isAmbiguous: true, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
@@ -95,11 +102,11 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3},
 		}},
 		"a return to several leaderships that only digests show": {resumeIndexes: map[uint64]uint64{3: 9}, leaderships: []testLeadership{
-			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1, lastDigest: 5},
-			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, lastDigest: 6, precedingDigests: []uint32{5}},
-			{previous: 18, first: 21, last: 30, startMs: 3, extentID: 3, lastDigest: 7, precedingDigests: []uint32{6}},
-			{previous: 9, first: 10, last: 60, startMs: 4, extentID: 4, lastDigest: 8, precedingDigests: []uint32{5}},
-			{previous: 28, first: 31, last: 40, startMs: 5, extentID: 5, precedingDigests: []uint32{7}},
+			{previous: 1, first: 2, last: 9, startMs: 1, extentID: 1},
+			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 2, ancestors: []int{0}},
+			{previous: 18, first: 21, last: 30, startMs: 3, extentID: 3, ancestors: []int{1}},
+			{previous: 9, first: 10, last: 60, startMs: 4, extentID: 4, ancestors: []int{0}},
+			{previous: 28, first: 31, last: 40, startMs: 5, extentID: 5, ancestors: []int{2, 1, 0}},
 		}},
 		"two histories whose links end at one position": {isAmbiguous: true, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
@@ -109,13 +116,13 @@ func TestJudgeForks(t *testing.T) {
 		"a successor on a store with an older extent": {resumeIndexes: map[uint64]uint64{0: 9}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 50, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 20, startMs: 2, extentID: 5},
-			{previous: 20, first: 60, last: 70, startMs: 3, extentID: 3},
+			{previous: 20, first: 60, last: 70, startMs: 3, extentID: 3, ancestors: []int{1}},
 		}},
 		"two returns": {resumeIndexes: map[uint64]uint64{0: 9, 2: 12}, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
-			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3},
-			{previous: 12, first: 13, last: 15, startMs: 4, extentID: 4},
+			{previous: 20, first: 21, last: 30, startMs: 3, extentID: 3, ancestors: []int{0}},
+			{previous: 12, first: 13, last: 15, startMs: 4, extentID: 4, ancestors: []int{1}},
 		}},
 		"a return and then a copy of either history": {isAmbiguous: true, leaderships: []testLeadership{
 			{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
@@ -127,7 +134,7 @@ func TestJudgeForks(t *testing.T) {
 		verdict := judgeTestLeaderships(test.leaderships...)
 		resumeIndexes := map[uint64]uint64{}
 		for id, truncation := range verdict.truncations {
-			resumeIndexes[id] = truncation.successor.getResumePosition().Index
+			resumeIndexes[id] = truncation.resumePosition.Index
 		}
 		if !maps.Equal(resumeIndexes, test.resumeIndexes) || verdict.isAmbiguous != test.isAmbiguous {
 			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, verdict.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
@@ -159,26 +166,46 @@ func TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous(t *testing.T) {
 
 // The second history has entries 10 to 29 from a leader that has logged nothing.
 func TestForkBeforeALongUnloggedTermIsNoticed(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the fork is neither truncated nor reported`})
 	verdict := judgeTestLeaderships(
-		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1, lastDigest: 7},
-		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, precedingDigests: slices.Repeat([]uint32{8}, 16)},
+		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
+		testLeadership{first: 10, isUnlogged: true},
+		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, ancestors: []int{1}},
 	)
-	if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
-		t.Error("the fork is neither truncated nor reported")
+	if !verdict.truncations[0].isTotal || verdict.isAmbiguous {
+		t.Errorf("the verdict is %+v, expected that the first leadership is discarded", verdict)
 	}
 }
 
-// The third leadership continues the first. Its first link repeats a part of either chain, and its digests reach neither.
-func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the second history is not discarded`})
+// The second history has more unlogged terms than its leadership lists.
+func TestForkBeforeManyUnloggedTerms(t *testing.T) {
 	verdict := judgeTestLeaderships(
-		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1, lastDigest: 7},
-		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2, lastDigest: 8},
-		testLeadership{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3, precedingDigests: slices.Repeat([]uint32{9}, 16)},
+		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
+		testLeadership{first: 20, isUnlogged: true},
+		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, ancestors: []int{1}},
 	)
-	if _, isTruncated := verdict.truncations[1]; !isTruncated {
-		t.Error("the second history is not discarded")
+	t.Run("IsReported", func(t *testing.T) {
+		if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
+			t.Error("the fork is neither truncated nor reported")
+		}
+	})
+	t.Run("IsSeparated", func(t *testing.T) {
+		knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the first history is not discarded`})
+		if len(verdict.truncations) == 0 {
+			t.Error("the first history is not discarded")
+		}
+	})
+}
+
+// The last leadership continues the first. Its first link repeats a part of either chain.
+func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
+	verdict := judgeTestLeaderships(
+		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
+		testLeadership{first: 21, isUnlogged: true},
+		testLeadership{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3, ancestors: []int{2, 0}},
+	)
+	if !verdict.truncations[1].isTotal || len(verdict.truncations) != 1 {
+		t.Errorf("the verdict is %+v, expected that only the second history is discarded", verdict)
 	}
 }
 
@@ -193,13 +220,13 @@ func TestBatchFromBeforeARecordedForkIsNotReplayed(t *testing.T) {
 
 // The child's first link starts inside the chain of its parent, which the links of the discarded history also cover.
 func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the split has made the fork ambiguous`})
 	table := leadershipTable{}
 	makePosition := func(generation, index uint64) *backuppb.Position {
 		return &backuppb.Position{Generation: generation, Index: index}
 	}
-	addLink := func(id, groupID uint64, span *backuppb.KeySpan, previous, first, last *backuppb.Position) {
-		leadership := &backuppb.Leadership{Id: id, GroupId: groupID, Span: span, First: first, Last: last, StartMs: int64(id)}
+	addLink := func(id, groupID uint64, span *backuppb.KeySpan, previous, first, last *backuppb.Position, parentTerms ...*backuppb.TermStart) {
+		terms := append([]*backuppb.TermStart{{GroupId: groupID, Index: first.Index, FirstDigest: 9, SecondDigest: uint32(id)}}, parentTerms...)
+		leadership := &backuppb.Leadership{Id: id, GroupId: groupID, Span: span, First: first, Last: last, StartMs: int64(id), Terms: terms}
 		table.addLink(&backuppb.Link{Previous: previous, Last: last, Leadership: leadership}, id, 0)
 	}
 	isSeparated := func() bool {
@@ -211,7 +238,7 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 	if !isSeparated() {
 		t.Fatal("the histories are not separated before the split")
 	}
-	addLink(3, 2, &backuppb.KeySpan{Start: []byte("m")}, makePosition(1, 143), makePosition(2, 2), makePosition(2, 8))
+	addLink(3, 2, &backuppb.KeySpan{Start: []byte("m")}, makePosition(1, 143), makePosition(2, 2), makePosition(2, 8), table[leadershipKey{id: 2}].Terms...)
 	if !isSeparated() {
 		t.Error("the split has made the fork ambiguous")
 	}
@@ -219,7 +246,6 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 
 // The third leadership continues the second, and its first link starts by chance where those of the first end.
 func TestRepeatedLinkDiscardsNoServedLeadership(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the served leadership is discarded`})
 	verdict := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
@@ -232,7 +258,6 @@ func TestRepeatedLinkDiscardsNoServedLeadership(t *testing.T) {
 
 // Both children of a split log the pending batches of their parent, which have keys of either.
 func TestBatchThatADiscardedSiblingHasLoggedIsRemoved(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the batch of the discarded history remains`})
 	makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
 	left, right, table := &backuppb.KeySpan{End: []byte("m")}, &backuppb.KeySpan{Start: []byte("m")}, leadershipTable{}
 	var links []*backuppb.Link

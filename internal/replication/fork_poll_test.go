@@ -126,3 +126,42 @@ func TestStaleReplicaWithoutLeaderIsNotContradicted(t *testing.T) {
 		})
 	}
 }
+
+// The lost history has removed the replicas that are then restored. Those can be the ones that are contradicted.
+func TestRemovalOfTheMajorityByALostHistoryIsAContradictionAndDeletesNoRows(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		majority, minority := listNodesOfSites(0, 1), listSiteNodes(2)
+		c.put("key", "old")
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(majority...)
+		c.refillStores(listSiteNodes(0)...)
+		c.refillStores(listSiteNodes(1)...)
+		c.putMany("lost", 30, 1)
+		time.Sleep(evidenceDelay)
+
+		c.Network.Partition(minority, majority)
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		c.mutex.Lock()
+		clear(c.leaderRuns)
+		c.mutex.Unlock()
+		c.Start(majority...)
+		c.put("key", "restored")
+		time.Sleep(evidenceDelay)
+		countRows := func() (rowCounts []int) {
+			for _, nodeID := range c.ListNodeIDs() {
+				rowCounts = append(rowCounts, c.countAllRows(nodeID, rootGroupID))
+			}
+			return rowCounts
+		}
+		expected := fmt.Sprint(countRows())
+
+		c.Network.Heal()
+		time.Sleep(time.Minute)
+		if len(c.listContradictedNodes()) == 0 {
+			t.Error("no replica is contradicted")
+		}
+		requireEqual(t, "row counts", fmt.Sprint(countRows()), expected)
+	})
+}

@@ -7,8 +7,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// precedingDigestCount covers the entries of a few short terms, whose leaders may have reported nothing.
-const precedingDigestCount = 16
+// precedingTermCount covers a series of terms whose leaders may have reported nothing.
+const precedingTermCount = 8
+
+// TermStart identifies a term of one history. Restored voters can repeat its first entry, which is empty, but the
+// second has a random proposal ID.
+type TermStart struct {
+	// Index is that of the first entry.
+	GroupID, Index uint64
+	// FirstDigest and SecondDigest are the history digests of the first two entries, or 0 if unknown.
+	FirstDigest, SecondDigest uint64
+}
 
 // Leadership describes the entries of one term that its leader has applied. It is immutable. Two leaderships with
 // one entry in common belong to different histories, even if restored voters have repeated the term.
@@ -17,13 +26,14 @@ type Leadership struct {
 	ID uint64
 	// StartTime is that of the election. It precedes every later term of the same history.
 	StartTime time.Time
-	// FirstIndex is the first entry of the term, and FirstGeneration that of the descriptor at that entry.
-	FirstGeneration, FirstIndex uint64
-	// PrecedingDigests are the history digests of the entries before FirstIndex, in descending order.
-	PrecedingDigests []uint64
-	// LastIndex is the last applied entry, with its descriptor and its history digest.
-	LastIndex, LastDigest uint64
-	Descriptor            *Descriptor
+	Term      TermStart
+	// FirstGeneration is that of the descriptor at the first entry of Term.
+	FirstGeneration uint64
+	// PrecedingTerms are consecutive and in descending order.
+	PrecedingTerms []TermStart
+	// LastIndex is the last applied entry, with its descriptor.
+	LastIndex  uint64
+	Descriptor *Descriptor
 }
 
 // GetLeadership returns the last term in which the local replica of groupID has applied an entry as the leader, or nil.
@@ -42,11 +52,35 @@ func (r *replica) extendLeadership(entries []*raftpb.Entry) {
 	leadership := &r.leader.leadership
 	if leadership.ID == 0 {
 		first := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() == r.applied.term })
-		leadership.ID, leadership.FirstGeneration, leadership.FirstIndex = newRandomID(), r.descriptor.Generation, entries[first].GetIndex()
-		for index := leadership.FirstIndex; index > r.log.truncated.index && len(leadership.PrecedingDigests) < precedingDigestCount; index-- {
-			leadership.PrecedingDigests = append(leadership.PrecedingDigests, r.log.getHistoryDigest(index-1))
-		}
+		index := entries[first].GetIndex()
+		leadership.ID, leadership.FirstGeneration = newRandomID(), r.descriptor.Generation
+		leadership.Term = TermStart{GroupID: r.groupID, Index: index, FirstDigest: r.log.getHistoryDigest(index)}
+		leadership.PrecedingTerms = r.listTermStarts(index - 1)
 	}
-	leadership.LastIndex, leadership.LastDigest, leadership.Descriptor = r.applied.index, r.log.getHistoryDigest(r.applied.index), r.descriptor
+	if second := leadership.Term.Index + 1; leadership.LastIndex < second && second <= r.applied.index {
+		leadership.Term.SecondDigest = r.log.getHistoryDigest(second)
+	}
+	leadership.LastIndex, leadership.Descriptor = r.applied.index, r.descriptor
 	r.leadership.Store(new(*leadership))
+}
+
+// listTermStarts returns up to precedingTermCount consecutive terms in descending order, from that of lastIndex,
+// which is committed and in the log. It stops where the term history is incomplete.
+func (r *replica) listTermStarts(lastIndex uint64) (terms []TermStart) {
+	positions, term := r.log.extendTermHistory(lastIndex).GetPositions(), r.log.findTerm(lastIndex)
+	for offset := len(positions) - 1; offset > 0 && len(terms) < precedingTermCount; offset-- {
+		previous, first := positions[offset-1], positions[offset]
+		if first.Term != term || previous.Term == term || previous.Index+1 != first.Index {
+			continue
+		}
+		start := TermStart{GroupID: r.groupID, Index: first.Index, FirstDigest: first.HistoryDigest}
+		if next := positions[min(offset+1, len(positions)-1)]; next.Term == term && next.Index == first.Index+1 {
+			start.SecondDigest = next.HistoryDigest
+		}
+		terms, term = append(terms, start), previous.Term
+	}
+	if term == initialTerm {
+		terms = append(terms, r.parentTerms[:min(len(r.parentTerms), precedingTermCount-len(terms))]...)
+	}
+	return terms
 }

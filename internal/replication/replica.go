@@ -56,6 +56,8 @@ type replica struct {
 	role         raft.StateType
 	leaderID     uint64
 	leaderNodeID uint32
+	// parentTerms precede the split that has created the replica. They are not stored.
+	parentTerms []TermStart
 	// successorNodeID is the target of this replica's last leadership transfer.
 	successorNodeID uint32
 	leader          *leaderState

@@ -93,6 +93,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		parent.EndKey = child.StartKey
 		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.encodeHostCommandPosition(entry))
 		children[i].inheritVerification(r, batch)
+		children[i].parentTerms = r.listTermStarts(entry.GetIndex())
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
 	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {

@@ -17,12 +17,14 @@ func (s *Service) describeLeadership(host *replication.Host, groupID uint64) *ba
 	}
 	described := &backuppb.Leadership{
 		Id: leadership.ID, GroupId: groupID, Span: GetKeySpan(leadership.Descriptor),
-		First:   &backuppb.Position{Generation: leadership.FirstGeneration, Index: leadership.FirstIndex},
+		First:   &backuppb.Position{Generation: leadership.FirstGeneration, Index: leadership.Term.Index},
 		Last:    makePosition(leadership.Descriptor, leadership.LastIndex),
-		StartMs: s.config.Clock.Now().Add(-time.Since(leadership.StartTime)).UnixMilli(), LastDigest: uint32(leadership.LastDigest),
+		StartMs: s.config.Clock.Now().Add(-time.Since(leadership.StartTime)).UnixMilli(),
 	}
-	for _, digest := range leadership.PrecedingDigests {
-		described.PrecedingDigests = append(described.PrecedingDigests, uint32(digest))
+	for _, term := range append([]replication.TermStart{leadership.Term}, leadership.PrecedingTerms...) {
+		described.Terms = append(described.Terms, &backuppb.TermStart{
+			GroupId: term.GroupID, Index: term.Index, FirstDigest: uint32(term.FirstDigest), SecondDigest: uint32(term.SecondDigest),
+		})
 	}
 	return described
 }

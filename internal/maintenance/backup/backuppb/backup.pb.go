@@ -413,11 +413,10 @@ type Leadership struct {
 	First   *Position              `protobuf:"bytes,4,opt,name=first,proto3" json:"first,omitempty"`
 	Last    *Position              `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	StartMs int64                  `protobuf:"varint,6,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"` // The cluster time of the election.
-	// The low 32 bits of the history digests at last, and of the entries before first in descending order. Zero if unknown.
-	LastDigest       uint32   `protobuf:"fixed32,7,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
-	PrecedingDigests []uint32 `protobuf:"fixed32,8,rep,packed,name=preceding_digests,json=precedingDigests,proto3" json:"preceding_digests,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its own term, and then those that directly precede it, in descending order. They can continue in a parent group.
+	Terms         []*TermStart `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -492,18 +491,81 @@ func (x *Leadership) GetStartMs() int64 {
 	return 0
 }
 
-func (x *Leadership) GetLastDigest() uint32 {
+func (x *Leadership) GetTerms() []*TermStart {
 	if x != nil {
-		return x.LastDigest
+		return x.Terms
+	}
+	return nil
+}
+
+// TermStart identifies a term of one history.
+type TermStart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // Of its first entry.
+	// The low 32 bits of the history digests of its first two entries. Zero if unknown.
+	FirstDigest   uint32 `protobuf:"fixed32,3,opt,name=first_digest,json=firstDigest,proto3" json:"first_digest,omitempty"`
+	SecondDigest  uint32 `protobuf:"fixed32,4,opt,name=second_digest,json=secondDigest,proto3" json:"second_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TermStart) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
 	}
 	return 0
 }
 
-func (x *Leadership) GetPrecedingDigests() []uint32 {
+func (x *TermStart) GetIndex() uint64 {
 	if x != nil {
-		return x.PrecedingDigests
+		return x.Index
 	}
-	return nil
+	return 0
+}
+
+func (x *TermStart) GetFirstDigest() uint32 {
+	if x != nil {
+		return x.FirstDigest
+	}
+	return 0
+}
+
+func (x *TermStart) GetSecondDigest() uint32 {
+	if x != nil {
+		return x.SecondDigest
+	}
+	return 0
 }
 
 // Gap is an interval of cluster time in which the log may lack changes of span.
@@ -518,7 +580,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetSpan() *KeySpan {
@@ -588,7 +650,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +662,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +675,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Manifest) GetStore() string {
@@ -699,7 +761,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +773,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +786,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -774,7 +836,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +848,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +861,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -877,7 +939,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +951,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +964,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Buffer) GetSpan() *KeySpan {
@@ -938,7 +1000,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1012,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1025,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DigestRequest) GetId() uint64 {
@@ -998,7 +1060,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1072,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1085,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DigestReport) GetRequestId() uint64 {
@@ -1049,7 +1111,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1123,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1136,7 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
@@ -1096,7 +1158,7 @@ type AppliedDigest struct {
 
 func (x *AppliedDigest) Reset() {
 	*x = AppliedDigest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1170,7 @@ func (x *AppliedDigest) String() string {
 func (*AppliedDigest) ProtoMessage() {}
 
 func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1183,7 @@ func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
 func (*AppliedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppliedDigest) GetGroupId() uint64 {
@@ -1155,7 +1217,7 @@ type AppliedDigestList struct {
 
 func (x *AppliedDigestList) Reset() {
 	*x = AppliedDigestList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1229,7 @@ func (x *AppliedDigestList) String() string {
 func (*AppliedDigestList) ProtoMessage() {}
 
 func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1242,7 @@ func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
 func (*AppliedDigestList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
@@ -1228,7 +1290,7 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"completeMs\x12;\n" +
 	"\n" +
 	"leadership\x18\x05 \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
-	"leadership\"\xae\x02\n" +
+	"leadership\"\x9e\x02\n" +
 	"\n" +
 	"Leadership\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1236,10 +1298,13 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12/\n" +
 	"\x05first\x18\x04 \x01(\v2\x19.tristore.backup.PositionR\x05first\x12-\n" +
 	"\x04last\x18\x05 \x01(\v2\x19.tristore.backup.PositionR\x04last\x12\x19\n" +
-	"\bstart_ms\x18\x06 \x01(\x03R\astartMs\x12\x1f\n" +
-	"\vlast_digest\x18\a \x01(\aR\n" +
-	"lastDigest\x12+\n" +
-	"\x11preceding_digests\x18\b \x03(\aR\x10precedingDigests\"e\n" +
+	"\bstart_ms\x18\x06 \x01(\x03R\astartMs\x120\n" +
+	"\x05terms\x18\t \x03(\v2\x1a.tristore.backup.TermStartR\x05termsJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x84\x01\n" +
+	"\tTermStart\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
+	"\ffirst_digest\x18\x03 \x01(\aR\vfirstDigest\x12#\n" +
+	"\rsecond_digest\x18\x04 \x01(\aR\fsecondDigest\"e\n" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
@@ -1312,7 +1377,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*Position)(nil),          // 0: tristore.backup.Position
 	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
@@ -1321,16 +1386,17 @@ var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*ChangeTime)(nil),        // 4: tristore.backup.ChangeTime
 	(*Link)(nil),              // 5: tristore.backup.Link
 	(*Leadership)(nil),        // 6: tristore.backup.Leadership
-	(*Gap)(nil),               // 7: tristore.backup.Gap
-	(*Manifest)(nil),          // 8: tristore.backup.Manifest
-	(*Chunk)(nil),             // 9: tristore.backup.Chunk
-	(*Coverage)(nil),          // 10: tristore.backup.Coverage
-	(*Buffer)(nil),            // 11: tristore.backup.Buffer
-	(*DigestRequest)(nil),     // 12: tristore.backup.DigestRequest
-	(*DigestReport)(nil),      // 13: tristore.backup.DigestReport
-	(*CoverageList)(nil),      // 14: tristore.backup.CoverageList
-	(*AppliedDigest)(nil),     // 15: tristore.backup.AppliedDigest
-	(*AppliedDigestList)(nil), // 16: tristore.backup.AppliedDigestList
+	(*TermStart)(nil),         // 7: tristore.backup.TermStart
+	(*Gap)(nil),               // 8: tristore.backup.Gap
+	(*Manifest)(nil),          // 9: tristore.backup.Manifest
+	(*Chunk)(nil),             // 10: tristore.backup.Chunk
+	(*Coverage)(nil),          // 11: tristore.backup.Coverage
+	(*Buffer)(nil),            // 12: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 13: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 14: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 15: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 16: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 17: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
@@ -1345,25 +1411,26 @@ var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	1,  // 9: tristore.backup.Leadership.span:type_name -> tristore.backup.KeySpan
 	0,  // 10: tristore.backup.Leadership.first:type_name -> tristore.backup.Position
 	0,  // 11: tristore.backup.Leadership.last:type_name -> tristore.backup.Position
-	1,  // 12: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
-	1,  // 13: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
-	0,  // 14: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	9,  // 15: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
-	6,  // 16: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
-	0,  // 17: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 18: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 19: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 20: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	11, // 21: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
-	1,  // 22: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
-	0,  // 23: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
-	10, // 24: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	15, // 25: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 12: tristore.backup.Leadership.terms:type_name -> tristore.backup.TermStart
+	1,  // 13: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
+	1,  // 14: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
+	0,  // 15: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
+	10, // 16: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	6,  // 17: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
+	0,  // 18: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 19: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 20: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 21: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	12, // 22: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 23: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 24: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	11, // 25: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	16, // 26: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -1377,7 +1444,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
