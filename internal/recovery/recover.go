@@ -407,7 +407,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	var earlier *clusterpb.Header // It has the results of the earlier runs that await the release.
 	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		earlier = nil
-		if header.RecoveryHold != "" && surveyed.hasRecoveredGroup() {
+		if header.RecoveryHold != "" && (surveyed.hasRecoveredGroup() || slices.ContainsFunc(found.manifests, isRecoveredCheckpoint)) {
 			earlier = header.CloneVT()
 		}
 		job.incarnation = surveyed.chooseIncarnation(found.manifests, header.RecoveryIncarnation)
@@ -446,6 +446,11 @@ func (s surveys) hasRecoveredGroup() bool {
 	return slices.ContainsFunc(s.assignNewestDescriptors(), func(newest backup.Assignment[*replication.Descriptor]) bool {
 		return replication.GetIncarnation(newest.Candidate.GetGeneration()) > 0
 	})
+}
+
+// isRecoveredCheckpoint reports whether a recovery has created the group of manifest, whose replicas may all be lost.
+func isRecoveredCheckpoint(manifest *backuppb.Manifest) bool {
+	return getIncarnation(manifest.Position) > 0
 }
 
 // selectEarlierMs ignores a time of zero.

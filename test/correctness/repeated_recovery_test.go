@@ -87,3 +87,19 @@ func TestRepeatedRecoveryWarnsOfNoGapAfterACompleteRun(t *testing.T) {
 		}
 	})
 }
+
+// No replica of the first run survives, so only its checkpoints show that it has restored the index.
+func TestRecoveryAfterASecondLossIncludesThePointOfTheFirstRun(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		first := f.loseAndRecoverMetadata(f.ListNodes()...)
+		time.Sleep(time.Minute)
+		second := f.loseAndRecoverMetadata(f.ListNodes()...)
+		if second.IndexPoint.IsZero() || second.IndexPoint.After(first.IndexPoint) {
+			t.Errorf("the recovery point is %v, expected at most that of the first run, %v", second.IndexPoint, first.IndexPoint)
+		}
+	})
+}
