@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,28 @@ func TestSiteBetweenAFailedLinkIsNotSafeToStop(t *testing.T) {
 		f.waitForStatus("convergence", func(status adminapi.Status) bool { return status.Converged })
 		if verdict := checkSite(0); !verdict.Safe {
 			f.t.Errorf("the verdict with all links is %+v, expected an approval", verdict)
+		}
+	})
+}
+
+// The serving node gets no report from the leader, but its reads are relayed.
+func TestScansSucceedWithTheLeaderBehindAFailedLink(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		leaderName := call(f, adminapi.LocateObject, adminapi.ObjectRequest{Bucket: testcluster.Bucket, Key: "key-0"}).Range.Leader
+		leaderIndex := slices.Index(f.listNames(f.ListNodes()...), leaderName)
+		servingSite := 0
+		if slices.Contains(f.ListSite(0), leaderIndex) {
+			servingSite = 1
+		}
+		servingIndex := f.ListSite(servingSite)[0]
+		f.client = f.NewAdminClient(servingIndex)
+		f.Network.Partition(f.ListNodeIDs(servingIndex), f.ListNodeIDs(leaderIndex))
+		time.Sleep(10 * time.Second)
+		if report := call(f, adminapi.Audit, adminapi.Empty{}); report.KeyCount == 0 || report.SuspectExtentCount != 0 {
+			f.t.Errorf("the audit is %+v, expected keys and no suspect extent", report)
+		}
+		if report := call(f, adminapi.ListDamaged, adminapi.Empty{}); len(report.Objects) != 0 {
+			f.t.Errorf("the report is %+v, expected no object", report)
 		}
 	})
 }

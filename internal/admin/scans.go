@@ -75,6 +75,9 @@ func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Em
 // directories of those extents cannot be read, so the index is the only source of the keys.
 func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adminapi.DamageReport, error) {
 	report := adminapi.DamageReport{Objects: []adminapi.ObjectFault{}}
+	if err := s.checkRangesReadable(ctx); err != nil {
+		return report, err
+	}
 	isSuspect, err := callWithTimeout(ctx, s.findDamagedExtents)
 	if err != nil {
 		return report, err
@@ -114,6 +117,18 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	}
 }
 
+// checkRangesReadable returns an error if a range serves no reads. A survey omits the leaders behind a failed link, whereas reads are relayed.
+func (s *Service) checkRangesReadable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	survey := s.surveyIndexStores(ctx)
+	// A floor of zero changes nothing, but needs a read of every range.
+	if len(survey.FindUnservedSpans()) > 0 && s.Index.RaiseEpochFloorEverywhere(ctx, 0) != nil {
+		return fmt.Errorf("%w: some key spans answer no read, so their objects cannot be listed; 'tristore admin ranges' shows the spans", index.ErrUnavailable)
+	}
+	return nil
+}
+
 // checkKey returns an error if a read fails for a reason that proves no damage, such as its own timeout.
 func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, isSuspect map[uint64]bool) ([]adminapi.ObjectFault, error) {
 	reasons := map[recordID]string{}
@@ -141,9 +156,6 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	current, err := s.takeControlSnapshot(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if unserved := current.IndexSurvey.FindUnservedSpans(); len(unserved) > 0 {
-		return nil, fmt.Errorf("%w: the objects of %d key spans are unreadable and cannot be listed; 'tristore admin ranges' shows the spans", index.ErrUnavailable, len(unserved))
 	}
 	var query cluster.ExtentQuery
 	for group, class := range current.IterateClasses() {
