@@ -18,12 +18,15 @@ From cluster version 5, the allocation carries the time of the oldest change, or
 version of its group, which voids earlier reports on that group, and the writer seals it at once. An index store counts as erased only once its stored changes are archived.
 
 That left a hole: a spare was purged at once, and then received the unarchived changes with the snapshot of a range. No store is now purged for a request until
-every leader that answers has archived the changes before it.
+the leaders have archived the changes before it.
+
+A model that tested that fix cut a spare off for 8 s. No leader answered, which counted as no lag, and the spare recorded its purge. The leaders that answer must now cover every key.
 
 ## Test
 
-`TestRequestedErasureCoversUnarchivedChanges` and `TestRequestedErasureCoversUnarchivedChangesInASnapshot`.
+`TestRequestedErasureCoversUnarchivedChanges`, `TestRequestedErasureCoversUnarchivedChangesInASnapshot` and `TestRequestedErasureCoversUnarchivedChangesInASnapshotAfterAPartition`.
 
 ## Cost
 
 A log that is late by more than about 4 s costs the erasure a second round of checkpoints, and can cost it a `collection_interval`.
+While a request is pending, a store is purged only when it reaches the leaders of all ranges, also those of other cells.

@@ -15,6 +15,9 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
+// commitIndexRoundCount bounds the requests of ReadCommitIndexes to each store.
+const commitIndexRoundCount = 3
+
 func checkErasureSupport(m *cluster.Map) error {
 	if !m.HasErasurePeriod() {
 		return fmt.Errorf("%w: erasure needs cluster version %d, and the cluster is at %d", errRefused, release.ErasurePeriod, m.ClusterVersion())
@@ -81,20 +84,25 @@ func reversesRemoval(previous *cluster.Map, nodes map[uint32]*clusterpb.Node, dr
 	return false
 }
 
-// ReadCommitIndexes implements purge.Surveyor.
-func (s *Service) ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration) {
+// ReadCommitIndexes implements purge.Surveyor. The reports are not simultaneous, so it asks again for the keys of a range
+// that has split or changed its leader.
+func (s *Service) ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration, coversAllKeys bool) {
 	nodes := s.Control.Map().ListNodesInService((*clusterpb.Roles).GetIndex)
-	request := &replicationpb.ReportRequest{Spans: []*replicationpb.GroupSpan{{}}}
+	unreportedSpans := []*replicationpb.GroupSpan{{}}
 	var reports []*replicationpb.StoreReport
-	for _, result := range callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
-		return reportIndexStoreMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
-	}) {
-		if result.err == nil {
-			reports = append(reports, result.response.Report)
-			recoveryLag = max(recoveryLag, cluster.Duration(result.response.LeaderRecoveryLagMs))
+	for round := 0; round < commitIndexRoundCount && len(unreportedSpans) > 0; round++ {
+		request := &replicationpb.ReportRequest{Spans: unreportedSpans}
+		for _, result := range callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
+			return reportIndexStoreMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
+		}) {
+			if result.err == nil {
+				reports = append(reports, result.response.Report)
+				recoveryLag = max(recoveryLag, cluster.Duration(result.response.LeaderRecoveryLagMs))
+			}
 		}
+		commitIndexes, unreportedSpans = health.CollectCommitIndexes(reports)
 	}
-	return health.CollectCommitIndexes(reports), recoveryLag
+	return commitIndexes, recoveryLag, len(unreportedSpans) == 0
 }
 
 // CheckIndexQuorums implements purge.Surveyor.

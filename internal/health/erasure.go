@@ -145,18 +145,21 @@ func (s *Survey) CheckVerifiedQuorums() error {
 	return nil
 }
 
-// CollectCommitIndexes returns, by group ID, the commit indexes of the leaders that a quorum follows.
-func CollectCommitIndexes(reports []*replicationpb.StoreReport) map[uint64]uint64 {
-	commitIndexes := map[uint64]uint64{}
+// CollectCommitIndexes returns, by group ID, the commit indexes of the leaders that a quorum follows, and the keys
+// that have no such leader in reports.
+func CollectCommitIndexes(reports []*replicationpb.StoreReport) (commitIndexes map[uint64]uint64, unreportedSpans []*Span) {
+	commitIndexes = map[uint64]uint64{}
+	var reportedSpans []*Span
 	for _, report := range reports {
 		for _, set := range report.ReplicaSets {
 			followerCount := replicaSet{members: set.Members}.countVoters(func(index int) bool { return set.Members[index].IsCaughtUp })
 			for _, group := range set.Groups {
 				if followerCount >= quorumSize && group.CommitIndex > commitIndexes[group.GroupId] {
 					commitIndexes[group.GroupId] = group.CommitIndex
+					reportedSpans = append(reportedSpans, group)
 				}
 			}
 		}
 	}
-	return commitIndexes
+	return commitIndexes, findGaps(reportedSpans)
 }

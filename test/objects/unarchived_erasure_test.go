@@ -3,6 +3,7 @@ package objects
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,22 @@ func TestErasureRemovesTheScratchDatabaseOfARecovery(t *testing.T) {
 
 // The spares have no replica when the erasure starts. One then receives a snapshot with the unarchived changes.
 func TestRequestedErasureCoversUnarchivedChangesInASnapshot(t *testing.T) {
+	checkErasureOfSnapshot(t, func(*fixture) {})
+}
+
+// No leader answers the spares when their purge is due.
+func TestRequestedErasureCoversUnarchivedChangesInASnapshotAfterAPartition(t *testing.T) {
+	checkErasureOfSnapshot(t, func(f *fixture) {
+		time.Sleep(time.Second)
+		voterIDs := f.Node(0).Control.Map().Cells[1].NodeIds
+		spareIDs := slices.DeleteFunc(f.ListNodeIDs(f.ListNodes()...), func(nodeID uint32) bool { return slices.Contains(voterIDs, nodeID) })
+		f.Network.Partition(spareIDs, voterIDs)
+		time.Sleep(8 * time.Second)
+		f.Network.Heal()
+	})
+}
+
+func checkErasureOfSnapshot(t *testing.T, injectFault func(*fixture)) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)
 		keptContent := f.putErasedAndKeptObjects()
@@ -69,6 +86,7 @@ func TestRequestedErasureCoversUnarchivedChangesInASnapshot(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.deleteObject(erasedKey)
 		f.startErasure()
+		injectFault(f)
 		time.Sleep(10 * time.Second)
 		clusterMap := f.Node(0).Control.Map()
 		voter := clusterMap.Nodes[clusterMap.Cells[1].NodeIds[0]].CloneVT()

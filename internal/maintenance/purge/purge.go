@@ -29,8 +29,8 @@ const staggerDivisor = 4
 // Surveyor asks all index stores for their state.
 type Surveyor interface {
 	// ReadCommitIndexes returns, by range ID, indexes that include every commit before the call. It also returns the
-	// age of the oldest change that a leader has not archived.
-	ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration)
+	// age of the oldest change that a leader has not archived. Unless coversAllKeys, both omit the leaders of some keys.
+	ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration, coversAllKeys bool)
 	// CheckIndexQuorums returns nil if a quorum of verified voters serves every key, and no replica is contradicted.
 	CheckIndexQuorums(ctx context.Context) error
 }
@@ -119,10 +119,15 @@ func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *r
 	if err := p.RemoveScratchDirectory(); err != nil {
 		return err
 	}
-	commitIndexes, recoveryLag := p.Surveyor.ReadCommitIndexes(ctx)
+	commitIndexes, recoveryLag, coversAllKeys := p.Surveyor.ReadCommitIndexes(ctx)
 	// A snapshot has the unarchived changes of its range, and can reach any store after this purge.
-	if requestedMs := p.Source.Map().Header.ErasureRequestedMs; start.Add(-recoveryLag).UnixMilli() < requestedMs && requestedMs <= start.UnixMilli() {
-		return errors.New("changes from before the request are not yet in the change log")
+	if requestedMs := p.Source.Map().Header.ErasureRequestedMs; requestedMs <= start.UnixMilli() {
+		if start.Add(-recoveryLag).UnixMilli() < requestedMs {
+			return errors.New("changes from before the request are not yet in the change log")
+		}
+		if !coversAllKeys && times.ErasedBeforeMs < requestedMs {
+			return errors.New("for some index keys, no leader reported whether the change log has the changes from before the request")
+		}
 	}
 	if err := host.Purge(ctx, commitIndexes); err != nil {
 		return err
