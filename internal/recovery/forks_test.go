@@ -6,8 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -276,5 +280,38 @@ func TestBatchThatADiscardedSiblingHasLoggedIsRemoved(t *testing.T) {
 	}
 	if !isRemoved(right) {
 		t.Error("the batch of the discarded history remains")
+	}
+}
+
+func TestOnlyKeyChangesThatABaseWouldReplayCountAsDiscarded(t *testing.T) {
+	const recoveredGeneration = 1 << 32
+	localKey := append(replication.GetLocalRowSpan().Start, 'n')
+	for name, test := range map[string]struct {
+		base     *recoverypb.Base
+		key      []byte
+		expected bool
+	}{
+		"a key":                       {&recoverypb.Base{}, []byte("o"), true},
+		"a group-local row":           {&recoverypb.Base{}, localKey, false},
+		"a recorded fork":             {&recoverypb.Base{ForkVersion: 5}, []byte("o"), false},
+		"a base that ignores the log": {&recoverypb.Base{IgnoresLog: true}, []byte("o"), false},
+		"an earlier incarnation":      {&recoverypb.Base{Position: &backuppb.Position{Generation: recoveredGeneration}}, []byte("o"), false},
+	} {
+		verdict := judgeTestLeaderships(
+			testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
+			testLeadership{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
+		)
+		leadership := verdict.truncations[0].discarded.Leadership
+		changes := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: test.key})
+		message, _ := (&backuppb.ChangeSet{
+			MapVersion: 4,
+			Links:      []*backuppb.Link{{Last: leadership.Last, Leadership: leadership}},
+			Batches:    []*backuppb.ChangeBatch{{Position: leadership.Last, Changes: changes}},
+		}).MarshalVT()
+		h := newHistory(baseReader{}, []*recoverypb.Base{test.base}, backup.IndexSchema.ListRowSpans, verdict)
+		err := h.useLog(t.Context(), vfs.NewMem(), "scratch", func(h *history) error { return h.addChangeSet(message, 1) })
+		if err != nil || h.hasDiscardedChanges != test.expected {
+			t.Errorf("%s: hasDiscardedChanges is %v with the error %v, expected %v", name, h.hasDiscardedChanges, err, test.expected)
+		}
 	}
 }

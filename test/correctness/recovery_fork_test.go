@@ -116,6 +116,9 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 		if !report.Index.HasDiscardedChanges {
 			t.Errorf("the recovery gave %+v, expected HasDiscardedChanges", report.Index)
 		}
+		if repeated, err := f.recoverMetadata(); err != nil || !repeated.MayOmitGaps {
+			t.Errorf("the repeated recovery gave %+v and the error %v, expected MayOmitGaps", repeated, err)
+		}
 	})
 }
 
