@@ -175,6 +175,7 @@ func (c *connection) serveRequest() bool {
 
 func (c *connection) refuse(refusal *Refusal) {
 	c.request.Close = true
+	c.body.remainingBytes = -1 // The request may have a body whose length was not parsed.
 	c.stream.limitTransferRate()
 	c.response.reset()
 	c.options.WriteRefusal(&c.response, refusal)

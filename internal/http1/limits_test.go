@@ -57,6 +57,13 @@ func TestTransferEncodingMustBeASCII(t *testing.T) {
 	}
 }
 
+func TestRefusedHeadReportsAnUnreadBody(t *testing.T) {
+	socket := serveScript(echoRequest, putHead+"A: "+strings.Repeat("x", 20_000)+"\r\nContent-Length: 1\r\n\r\n")
+	if output := socket.output.String(); !strings.Contains(output, "X-Tristore-Body-Unread") {
+		t.Errorf("the response is %q, expected X-Tristore-Body-Unread", output)
+	}
+}
+
 func TestRepeatedHeadersAreLimited(t *testing.T) {
 	socket := serveScript(echoRequest, putHead+strings.Repeat("a:\r\n", 513)+"\r\n")
 	if actual := summarizeResponses(&socket.output); actual != "431" {

@@ -17,3 +17,9 @@ for index, size in enumerate([10, 100_000, 3_000_000] * 10):
         pass
     client.put_object(Bucket=bucket, Key=key, Body=body)
     assert client.get_object(Bucket=bucket, Key=key)["Body"].read() == body
+    try:
+        client.put_object(Bucket=bucket, Key=key, Body=body, Metadata={"caption": "x" * 34_000})
+        sys.exit(f"the PUT of {key} with an oversized head succeeded")
+    except client.exceptions.ClientError:
+        pass
+    client.put_object(Bucket=bucket, Key=key, Body=body)
