@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"syscall"
@@ -59,16 +60,19 @@ func TestForeignDirectoryFailsAlone(t *testing.T) {
 func TestUnmountedIndexDrivesReturnOneByOne(t *testing.T) {
 	skipUnlessFullSize(t)
 	c, running := startMetadataScenario(t)
-	images := map[*member]storedamage.Image{}
+	const suffix = ".unmounted" // A rename keeps the files, as a mount does. A store would recognize copies of them.
 	c.restartNodes(c.members, func() {
 		for _, m := range c.members {
-			images[m] = c.readIndexDirectory(m)
+			c.requireSuccess(os.Rename(m.IndexDirectory, m.IndexDirectory+suffix))
 			c.emptyDirectory(m.IndexDirectory)
 		}
 	})
 	time.Sleep(10 * time.Second)
 	for _, m := range c.members {
-		c.restartNodes([]*member{m}, func() { c.writeIndexDirectory(m, images[m]) })
+		c.restartNodes([]*member{m}, func() {
+			c.destroyDirectory(m.IndexDirectory)
+			c.requireSuccess(os.Rename(m.IndexDirectory+suffix, m.IndexDirectory))
+		})
 		time.Sleep(2 * time.Second)
 	}
 	c.verifyRecovery(running)
