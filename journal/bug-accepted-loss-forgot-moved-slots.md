@@ -25,3 +25,4 @@ The first fix left a slot on any drive with one of its files, so copies that wer
 ## Cost
 
 It needs cluster version 5. The drain itself is lost with the other changes, so the emptied drives are active again.
+If disconnected drives leave a group without files undecodable, the recovery can refuse until they return (`TestAcceptedLossKeepsMovedObjectsInAnyLayoutOfDisconnectedDrives`).

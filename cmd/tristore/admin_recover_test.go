@@ -16,6 +16,18 @@ func TestRecoveryFromSurvivorsPrintsNoZeroTime(t *testing.T) {
 	}
 }
 
+func TestEachDoubtOfARecoveryGivesTheWarningExitStatus(t *testing.T) {
+	for name, report := range map[string]recovery.Report{
+		"discarded changes": {Index: &recovery.Result{HasDiscardedChanges: true}},
+		"mixed histories":   {Control: &recovery.Result{MayMixHistories: true}},
+		"earlier gaps":      {MayOmitGaps: true},
+	} {
+		if coder, ok := errors.AsType[exitCoder](checkRecovery(report)); !ok || coder.ExitCode() != exitWarning {
+			t.Errorf("%s: the result is %v, expected exit status %d", name, coder, exitWarning)
+		}
+	}
+}
+
 func TestGapInTheLogIsReportedByFinishedAndUnfinishedRecoveries(t *testing.T) {
 	report := recovery.Report{Control: &recovery.Result{GroupCount: 1, Gaps: []string{"from a to b"}}}
 	if coder, ok := errors.AsType[exitCoder](checkRecovery(report)); !ok || coder.ExitCode() != exitWarning {

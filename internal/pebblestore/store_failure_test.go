@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
 )
 
 // injectingFS also injects errors into recycled WALs, whose files errorfs does not wrap.
@@ -312,8 +313,17 @@ func TestRetryDelayOfAStartNeedsNoVirtualTime(t *testing.T) {
 		image.requireNoError(err)
 		defer opened.Close()
 		opened.isOpening.Store(true)
+		const callCount = 10 // A signal may shorten some of the delays.
+		var before, after unix.Timespec
 		startTime := time.Now()
-		opened.options.EventListener.BackgroundError(syscall.EIO)
+		image.requireNoError(unix.ClockGettime(unix.CLOCK_MONOTONIC, &before))
+		for range callCount {
+			opened.options.EventListener.BackgroundError(syscall.EIO)
+		}
+		image.requireNoError(unix.ClockGettime(unix.CLOCK_MONOTONIC, &after))
+		if delay := time.Duration(after.Nano() - before.Nano()); delay < flushRetryDelay {
+			t.Errorf("%d calls of the listener took %v of real time, expected at least %v", callCount, delay, flushRetryDelay)
+		}
 		if delay := time.Since(startTime); delay != 0 {
 			t.Errorf("the listener waited for %v of virtual time", delay)
 		}

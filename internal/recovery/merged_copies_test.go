@@ -143,6 +143,16 @@ func TestCopiesMatchConcurrentPartsThatRelease030Merged(t *testing.T) {
 	v.requireRepaired(t)
 }
 
+// Eight parts have too many orders for a search, so the order of the extents must stand for that of the parts.
+func TestCopiesMatchPartsWhoseExtentsAreListedInReverse(t *testing.T) {
+	v := newRepackedVersion(slices.Repeat([]int{8}, 8)...)
+	for index, record := range v.records {
+		record.Locator.ExtentId += uint64(index)
+	}
+	slices.Reverse(v.records)
+	v.requireRepaired(t)
+}
+
 func TestRelocationAvoidsAnUnreadableOutput(t *testing.T) {
 	for _, abandonedExtentID := range []uint64{2, 4} {
 		v := newRepackedVersion(1)

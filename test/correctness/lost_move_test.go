@@ -3,6 +3,7 @@ package correctness
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,12 +18,18 @@ import (
 
 func TestAcceptedLossKeepsObjectsThatWereMovedAfterTheCopies(t *testing.T) {
 	t.Parallel()
-	acceptLossAfterDrain(t, false)
+	acceptLossAfterDrain(t, false, false)
 }
 
 func TestAcceptedLossReadsObjectsThatWereMovedFromDisconnectedDrives(t *testing.T) {
 	t.Parallel()
-	acceptLossAfterDrain(t, true)
+	acceptLossAfterDrain(t, true, false)
+}
+
+// The disconnected drives can leave another group undecodable. The recovery may then refuse until they return.
+func TestAcceptedLossKeepsMovedObjectsInAnyLayoutOfDisconnectedDrives(t *testing.T) {
+	t.Parallel()
+	acceptLossAfterDrain(t, true, true)
 }
 
 func TestAcceptedLossKeepsMovedObjectsWhoseSourceFilesArePartlyDeleted(t *testing.T) {
@@ -66,12 +73,12 @@ func TestAcceptedLossKeepsMovedObjectsWhoseSourceFilesArePartlyDeleted(t *testin
 }
 
 // acceptLossAfterDrain continues from copies of the index directories that precede a drain whose source files are deleted.
-func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
+func acceptLossAfterDrain(t *testing.T, disconnectsDrives, acceptsAnyLayout bool) {
 	synctest.Test(t, func(t *testing.T) {
 		settings := map[string]string{"group_width": "12", "repack_group_width": "12"}
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 3, Settings: settings})
 		keys, locator := f.putObjectsUntil(func(extentID uint64) bool {
-			return !disconnectsDrives || f.areOtherGroupsDecodableWithoutHalf(cluster.ExtentGroupID(extentID))
+			return !disconnectsDrives || acceptsAnyLayout || f.areOtherGroupsDecodableWithoutHalf(cluster.ExtentGroupID(extentID))
 		})
 		time.Sleep(maxLostWrites)
 		copies := f.copyIndexDisks()
@@ -97,7 +104,29 @@ func acceptLossAfterDrain(t *testing.T, disconnectsDrives bool) {
 				filesystem.Fail()
 			}
 		}
-		f.requireAcceptedLossKeepsKeys(keys)
+		if !acceptsAnyLayout {
+			f.requireAcceptedLossKeepsKeys(keys)
+			return
+		}
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		report, err := client.AcceptDataLoss(t.Context(), f.listNodeNames(f.ListNodes()...))
+		if err != nil && strings.Contains(err.Error(), "drives of placement group") {
+			f.Kill(f.ListNodes()...)
+			for _, filesystem := range f.listDrives() {
+				filesystem.InjectErrors(nil)
+			}
+			f.requireAcceptedLossKeepsKeys(keys)
+			return
+		}
+		if err != nil || len(report.DanglingKeys) > 0 {
+			t.Fatalf("the recovery gave the dangling keys %v and error %v, expected neither", report.DanglingKeys, err)
+		}
+		f.WaitUntilReady()
+		time.Sleep(maxLostWrites)
+		f.requireKeys(0, keys, nil)
 	})
 }
 
