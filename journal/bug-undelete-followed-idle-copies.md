@@ -10,11 +10,15 @@ Index nodes started from snapshots and changed nothing, so `recover` kept the fi
 
 ## Cause
 
-`undelete` always follows the history that was served last, and cannot tell which one a recovery has kept.
+`undelete` always followed the history that was served last, and nothing records which one a recovery has kept.
 
 ## Fix
 
-It reports a gap and exits with 2 if a recovery has followed a fork that began after `--time`. It still does not restore those keys.
+For each incarnation that a later one follows, `undelete` repeats the decision of `recover` with the changes of that incarnation alone.
+If no row had changed since the fork, it follows the first history. The idle one has no deletion, so that misses none, whichever history the recovery kept.
+
+After any other fork that began after `--time` and preceded a recovery, it reports a gap and exits with 2. That includes idle copies if control has recorded a fork since,
+or if ranges that the recovery did not replace have changed since. The first fix reported this gap in every case, and restored nothing.
 
 ## Test
 
@@ -22,4 +26,4 @@ It reports a gap and exits with 2 if a recovery has followed a fork that began a
 
 ## Cost
 
-The gap is also reported if that recovery has kept the later history.
+The gap is also reported if that recovery has kept the later history. If an operator made it keep idle copies, `undelete` also undoes the deletions of the first history.

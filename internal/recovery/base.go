@@ -28,6 +28,8 @@ type baseReader struct {
 	transport *rpc.Transport
 	schema    backup.Schema
 	inventory archive.Inventory
+	// forkVersion is Header.ForkVersion. Only undelete sets it.
+	forkVersion uint64
 	// cipher is nil in a Client, which reads no access key.
 	cipher *backup.SecretCipher
 	// cachedRows belong to cachedChunk, in which the next span often begins.

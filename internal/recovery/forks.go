@@ -184,6 +184,8 @@ type forkVerdict struct {
 	isAmbiguous bool
 	// hasReturn reports that the served history was interrupted by a discarded one.
 	hasReturn bool
+	// idleIDs has the results of listRecoveredIdleLeaderships.
+	idleIDs map[uint64]bool
 }
 
 // visitPairs calls visit for each ordered pair of leaderships of one key and incarnation.
@@ -214,6 +216,9 @@ func (r *leadershipRecord) isReplayedBy(base *recoverypb.Base) bool {
 
 // judgeForks compares the leaderships. Restored voters elect leaders even if they were started by mistake.
 func (h *history) judgeForks() forkVerdict {
+	if idle := h.listRecoveredIdleLeaderships(); len(idle) > 0 {
+		return h.judgeForksWithout(idle)
+	}
 	v := h.orderLeaderships(h.leaderships)
 	idleStartMs := h.findIdleForkStartMs(v)
 	if idleStartMs != 0 {
@@ -227,9 +232,14 @@ func (h *history) judgeForks() forkVerdict {
 		}
 		v.isAmbiguous = true
 	}
+	h.dropUnneededTruncations(v)
+	return v
+}
+
+// dropUnneededTruncations removes those of v that concern no base.
+func (h *history) dropUnneededTruncations(v forkVerdict) {
 	// The spans do not matter here, because each child of a split logs the pending batches of its parent whole.
 	maps.DeleteFunc(v.truncations, func(_ uint64, t truncation) bool { return !slices.ContainsFunc(h.bases, t.discarded.isReplayedBy) })
-	return v
 }
 
 // findIdleForkStartMs returns the first election of a history that v keeps although no row of any range has changed
@@ -260,6 +270,9 @@ func (h *history) hasForkBeforeRecovery(sinceMs int64) bool {
 		lastIncarnation = max(lastIncarnation, getIncarnation(r.First))
 	}
 	for _, t := range h.forks.truncations {
+		if h.forks.idleIDs[t.discarded.Id] {
+			continue
+		}
 		if getIncarnation(t.discarded.First) < lastIncarnation && t.successor.minStartMs >= sinceMs && (h.isNeeded(t.discarded, math.MaxUint64) || h.isNeeded(t.successor, math.MaxUint64)) {
 			return true
 		}

@@ -65,6 +65,8 @@ type history struct {
 	lastLegacyChangeMs int64
 	// lastChangeMs is the time of the newest batch of any range that has changed a row other than a group-local one.
 	lastChangeMs int64
+	// lastChangeMsByIncarnation is lastChangeMs for the batches of each incarnation.
+	lastChangeMsByIncarnation map[uint64]int64
 	// hasDiscardedChanges reports that forks has removed a change which the ForkVersion of its base does not supersede.
 	hasDiscardedChanges bool
 	// hasDiscardedBatch reports a replayed batch for which isBatchDiscarded holds. It requires a history with one base.
@@ -112,6 +114,7 @@ func newHistory(reader baseReader, bases []*recoverypb.Base, listRowSpans func(*
 	h := &history{
 		baseReader: reader, bases: bases, forks: forks,
 		links: map[*recoverypb.Base]linkSet{}, leaderships: leadershipTable{}, localRows: map[localRowID]localChange{},
+		lastChangeMsByIncarnation: map[uint64]int64{},
 	}
 	for _, base := range bases {
 		h.links[base] = linkSet{}
@@ -237,8 +240,8 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 func (h *history) updateLastChange(batch *backuppb.ChangeBatch, newestMs int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if newestMs > h.lastChangeMs && hasKeyChange(batch) {
-		h.lastChangeMs = newestMs
+	if incarnation := getIncarnation(batch.Position); newestMs > h.lastChangeMsByIncarnation[incarnation] && hasKeyChange(batch) {
+		h.lastChangeMs, h.lastChangeMsByIncarnation[incarnation] = max(h.lastChangeMs, newestMs), newestMs
 	}
 }
 

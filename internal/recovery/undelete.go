@@ -172,7 +172,7 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		})
 		return ctx.Err()
 	}
-	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
+	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory, forkVersion: u.control.Map().Header.ForkVersion}
 	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
 		if h.forks.isAmbiguous || h.hasForkBeforeRecovery(u.request.Since.UnixMilli()) {
 			u.gaps = append(u.gaps, FormatSpan(keys)+", because the log has two histories and does not show which was served last")

@@ -173,7 +173,7 @@ func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 		f.waitUntilReadable(sharedKeys)
 		originalKeys := f.putObjects(0, "original", 20)
 		since := time.Now()
-		f.deleteKeys(f.putObjects(0, "deleted", 1))
+		deletedKeys := f.deleteKeys(f.putObjects(0, "deleted", 1))
 		time.Sleep(maxLostWrites)
 		f.Kill(voters...)
 		for nodeIndex, disks := range copies {
@@ -186,9 +186,11 @@ func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 			t.Errorf("the recovery gave %+v, expected MayMixHistories", report.Index)
 		}
 		f.requireKeys(0, slices.Concat(sharedKeys, originalKeys), nil)
-		if outcomes, gaps, err := f.undeleteSince(since); err != nil || len(outcomes)+len(gaps) == 0 {
-			t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the deleted key or a gap", outcomes, gaps, err)
+		deletedKeys = append(deletedKeys, f.deleteKeys(originalKeys[:1])...)
+		if outcomes, gaps, err := f.undeleteSince(since); err != nil || len(outcomes) != len(deletedKeys) || len(gaps) > 0 {
+			t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the keys %q and no gap", outcomes, gaps, err, deletedKeys)
 		}
+		f.requireKeys(0, deletedKeys, nil)
 	})
 }
 

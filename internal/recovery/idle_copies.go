@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"maps"
+
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+)
+
+// listRecoveredIdleLeaderships returns, for undelete, the leaderships that a recovery has discarded because no row had changed
+// since their fork. It repeats that decision for each incarnation that a later one follows.
+func (h *history) listRecoveredIdleLeaderships() leadershipTable {
+	if h.bases[0].ReplayFromMs == 0 {
+		return nil
+	}
+	tables := map[uint64]leadershipTable{}
+	var lastIncarnation uint64
+	for key, r := range h.leaderships {
+		incarnation := getIncarnation(r.First)
+		if tables[incarnation] == nil {
+			tables[incarnation] = leadershipTable{}
+		}
+		tables[incarnation][key] = r
+		lastIncarnation = max(lastIncarnation, incarnation)
+	}
+	delete(tables, lastIncarnation)
+	idle := leadershipTable{}
+	for incarnation, table := range tables {
+		recovered := &history{
+			bases:       []*recoverypb.Base{{Span: &backuppb.KeySpan{}, ForkVersion: h.forkVersion}},
+			leaderships: table, lastChangeMs: h.lastChangeMsByIncarnation[incarnation],
+		}
+		idleStartMs := recovered.findIdleForkStartMs(recovered.orderLeaderships(table))
+		for key, r := range table {
+			if idleStartMs != 0 && r.minStartMs >= idleStartMs {
+				idle[key] = r
+			}
+		}
+	}
+	return idle
+}
+
+// judgeForksWithout discards the leaderships in idle, and compares the others. Those in idle have deleted no row,
+// so the result lacks no deletion, whichever history the recovery has kept.
+func (h *history) judgeForksWithout(idle leadershipTable) forkVerdict {
+	active := maps.Clone(h.leaderships)
+	maps.DeleteFunc(active, func(key leadershipKey, _ *leadershipRecord) bool { return idle[key] != nil })
+	v := h.orderLeaderships(active)
+	h.dropUnneededTruncations(v)
+	v.idleIDs = map[uint64]bool{}
+	for _, r := range idle {
+		v.addTruncation(r, r)
+		v.idleIDs[r.Id] = true
+	}
+	return v
+}
