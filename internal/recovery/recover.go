@@ -49,6 +49,8 @@ type Result struct {
 	HasDiscardedChanges bool `json:"has_discarded_changes,omitempty"`
 	// mayOmitGaps is Report.MayOmitGaps.
 	mayOmitGaps bool
+	// hasUnreportedGroups reports a node that may have restored groups without returning its response.
+	hasUnreportedGroups bool
 }
 
 func (r *Result) isLogIncomplete() bool { return r != nil && len(r.Gaps)+len(r.UndecodableStripes) > 0 }
@@ -425,18 +427,26 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 		return nil, err
 	}
 	result, err := c.restoreSpans(ctx, job)
-	if err != nil {
+	if result == nil || result.hasUnreportedGroups {
 		return result, err
 	}
+	return result, errors.Join(err, c.recordIndexResult(ctx, job, result, earlier))
+}
+
+// recordIndexResult adds the results in earlier, which may be nil, to result, and stores them in the header. result covers
+// every group that job has restored, even if other groups were refused.
+func (c *Client) recordIndexResult(ctx context.Context, job restoreJob, result *Result, earlier *clusterpb.Header) error {
 	result.addPoint(earlier.GetRecoveryPointMs())
 	result.mayOmitGaps = earlier.GetMayHaveLogGaps()
-	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		if header.RecoveryHold == "" || header.RecoveryIncarnation != job.incarnation { // A concurrent command has continued.
 			return
 		}
-		header.MayHaveLogGaps = clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories || result.HasDiscardedChanges)
-		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry.
+		header.MayHaveLogGaps = job.clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories || result.HasDiscardedChanges)
+		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry of the restored groups.
 			header.RecoveryPointMs = result.Point.UnixMilli()
+		} else if result.GroupCount == 0 {
+			header.RecoveryPointMs = 0
 		}
 	})
 }
@@ -553,6 +563,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 			mutex.Lock()
 			defer mutex.Unlock()
 			result.addResponse(response)
+			result.hasUnreportedGroups = result.hasUnreportedGroups || err != nil && !isRefusal(err)
 			return err
 		})
 	}
@@ -566,6 +577,11 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		return fmt.Sprintf("%d %s rows are restored", result.RowCount+rowCount, job.store)
 	}
 	return result, c.runStep(describe, calls.Wait)
+}
+
+// isRefusal reports whether a node has returned err before it restored any group from the log.
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrSingleSurvivor) || errors.Is(err, ErrForkedSurvivor) || errors.Is(err, errLogUnavailable)
 }
 
 func newResult(bases []*recoverypb.Base, forkVersion uint64) *Result {

@@ -14,7 +14,10 @@ import (
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
 )
+
+var errLogUnavailable = rpc.NewError(712, "needs storage nodes that do not answer; start them, or name those that will not return with --lost")
 
 // extentGetter is cluster.ExtentTable.GetExtent.
 type extentGetter func(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
@@ -66,7 +69,7 @@ func (r *restoration) checkUndecodableStripes(ctx context.Context, h *history) e
 	isUnlisted := func(driveID uint64) bool { return !h.inventory.DriveIDs[driveID] }
 	for _, stripe := range stripes {
 		if stripe.IsAcknowledged && r.canDecodeWith(stripe, isAwaited) {
-			return fmt.Errorf("the log's %s needs storage nodes that do not answer; start them, or name those that will not return with --lost", stripe)
+			return fmt.Errorf("the log's %s %w", stripe, errLogUnavailable)
 		}
 		// A crash of the writer leaves an incomplete last stripe too, so that must not prevent a recovery without one site.
 		if stripe.IsAcknowledged || r.canDecodeWith(stripe, isUnlisted) {

@@ -1,6 +1,7 @@
 package correctness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -101,5 +104,37 @@ func TestRecoveryAfterASecondLossIncludesThePointOfTheFirstRun(t *testing.T) {
 		if second.IndexPoint.IsZero() || second.IndexPoint.After(first.IndexPoint) {
 			t.Errorf("the recovery point is %v, expected at most that of the first run, %v", second.IndexPoint, first.IndexPoint)
 		}
+	})
+}
+
+// The log lacks a deletion in one range, which is refused. The first run restores the other one.
+func TestRepeatedRecoveryWarnsOfNoGapAfterARefusal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		f.splitAt("m")
+		time.Sleep(2 * maxLostWrites)
+		writeTime := time.Now()
+		keys := slices.Concat(f.putObjects(0, "a", 1), f.putObjects(0, "z", 1))
+		time.Sleep(maxLostWrites)
+		f.setDrivesFull(true)
+		deleted := f.deleteKeys(keys[:1])
+		time.Sleep(time.Second)
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		f.Kill(voters[0])
+		f.WipeIndexDisks(voters[1:]...)
+		f.Start(voters...)
+		f.setDrivesFull(false)
+		if first, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrSingleSurvivor) || first.Index == nil || first.Index.GroupCount != 1 {
+			t.Fatalf("the first run restored %+v with error %v, expected one range and ErrSingleSurvivor", first.Index, err)
+		}
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.TrustsSingleSurvivor = true
+		second, err := client.Recover(t.Context())
+		if err != nil || second.MayOmitGaps || second.IndexPoint.Before(writeTime) {
+			t.Errorf("the second run gave %+v with error %v, expected no warning and a point from %v on", second, err, writeTime)
+		}
+		f.requireKeys(1, keys[1:], deleted)
 	})
 }
