@@ -20,7 +20,7 @@ An attempt gave every index store with a replica one empty extent, renewed it li
 With it, the test of a change of leader passed. On real processes, a site failure lost 12 of 2,160 PUTs and a restart of the leader 20 of 1,961, all within the bound. It was withdrawn:
 
 - `TestRecoveryOfARangeThatHasJustMoved` failed in 32 of 32 runs, and in none of 20 without it: `recover` refused the single survivor of control, which had entries that the log lacked. They are probably the allocations of the new cell's spares.
-- If the store of a follower failed while its process ran, its spare was still open 3 minutes after a request for checkpoints. An open extent delays an erasure. Without spares, only the extent of a failed leader stays open, until its process ends.
+- If the store of a follower failed while its process ran, its spare was still open 3 minutes after a request for checkpoints. An open extent delays an erasure. A failed store [now seals its extents](bug-failed-store-left-its-log-open.md).
 - It covers one failure per store. A restarted store has no spare, and one that was renewed after the oldest unlogged change cannot take that change, because an erasure would miss it.
 
 Another 190 of the 241 tests of `test/correctness` passed with it. The others, the simulated schedules and the load on control with 1,000 nodes were not checked.

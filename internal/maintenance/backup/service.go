@@ -27,6 +27,8 @@ const (
 	exchangeTimeout = time.Second
 	// confirmationTimeout bounds the time for which a group without a quorum delays the log of the others.
 	confirmationTimeout = 500 * time.Millisecond
+	// finalSealTimeout bounds the time for which sealAllExtents delays the reopening of a failed store.
+	finalSealTimeout = 2 * time.Second
 )
 
 // Config configures a Service.
@@ -139,6 +141,20 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 	}
 	jobs.Wait()
 	s.updateReplicas(nil) // A closed store leads nothing.
+	if host.Err() != nil {
+		s.sealAllExtents(context.WithoutCancel(ctx))
+	}
+}
+
+// sealAllExtents makes one attempt to seal the extents of a failed store, whose process keeps its writer lease. After an
+// error, the next call of Run seals them, or repair does once their epoch is collectable.
+func (s *Service) sealAllExtents(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finalSealTimeout)
+	defer cancel()
+	err := errors.Join(s.logWriter.SealDueExtents(ctx, 0), s.rowWriter.SealDueExtents(ctx, 0), s.manifestWriter.SealDueExtents(ctx, 0))
+	if err != nil {
+		s.config.Logger.Warn("the recovery extents of a failed store were not sealed", "store", s.config.Schema.Store, "error", err)
+	}
 }
 
 // repeatStep runs step every LogInterval and for each of requests, which may be nil, while the cluster can store
