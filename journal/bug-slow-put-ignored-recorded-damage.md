@@ -14,13 +14,14 @@ The commit read the extent's row only if the map showed a failed or replaced dri
 
 ## Fix
 
-It also reads the row if a stripe has waited 2 s in an extent that is no longer written. Slots that the writer itself skipped do not count again.
+It also reads the row if a stripe has waited 2 s in an extent that is no longer written. A slot that the writer skipped for another stripe is missing anyway, and counts only with a report of damage. The first fix ignored those reports, as a model's test showed.
 If control does not answer, the commit proceeds, because uploads must continue without control, and the drives have acknowledged the stripe.
 
 ## Test
 
-`TestPrepareCommitCountsDamageThatControlHasRecorded`
+`TestPrepareCommitCountsDamageThatControlHasRecorded` and `TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped`
 
 ## Cost
 
-One call to control for each such extent, and up to 1 s without control.
+One call to control for each such extent, and up to 1 s without control. The reports need cluster version 5.
+A row does not name the damaged stripe. The PUT can therefore get `SlowDown` although its stripes are intact: if a reader has reported the skipped blocks, or another node has sealed the extent in an outage.

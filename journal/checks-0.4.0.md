@@ -31,7 +31,6 @@ These were seen once or only read, and have no test.
 - After repeated power losses and emptied index directories, `recover --confirm` did not return within 150 s on a saturated machine. Likewise, eight DELETEs got 500 during a site's restart in an upgrade.
 - `MARGIN_EXHAUSTED` appeared for 40 s after a power loss without damage, and `DATA_UNRECOVERABLE` once while drives were only absent.
 - Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, a seal that ends before a lost tail relies on repair to notice it.
-- The commit of a slow upload ignores new damage in a slot that another stripe has skipped, and may be refused after another node has sealed its extent in an outage.
 - A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A reading of those steps found only one: the limit of 32 MiB for all bucket configurations, if control adopts a versioning state. Deleting a configuration should end it.
 - `attest --accept-data-loss` writes no list of unindexed uploads.
 - A gateway that was cut off from its own site needed 5 to 26 s for a large map.

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const oneRoundTrip = siteRoundTrip + 5*time.Millisecond
@@ -543,6 +544,30 @@ func TestPrepareCommitCountsDamageThatControlHasRecorded(t *testing.T) {
 		extenttest.RequireNoError(t, prepareWithout(0))
 		extenttest.RequireError(t, prepareWithout(0, 1), extent.ErrUnavailable)
 		extenttest.RequireNoError(t, prepareWithout())
+	})
+}
+
+func TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		f.updateHeader(func(header *clusterpb.Header) {
+			header.ClusterVersion, header.Settings.ExtentMaxAgeMs = uint32(release.Release040), 4000
+		})
+		writer := f.startWriter(writerConfig{})
+		upload := writer.NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		extenttest.RequireNoError(t, err)
+		extentID := record.Locator.ExtentId
+		time.Sleep(time.Second)
+		f.Nodes[7].Stop()
+		f.writeRecords(writer, 1000)
+		time.Sleep(10 * time.Second)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(extentID).MissingSlots(), erasure.SlotSetOf(7))
+		f.table.ReportDamage(extentID, erasure.SlotSetOf(0))
+		_, err = upload.PrepareCommit(t.Context())
+		extenttest.RequireNoError(t, err)
+		f.table.ReportDamage(extentID, erasure.SlotSetOf(7))
+		_, err = upload.PrepareCommit(t.Context())
+		extenttest.RequireError(t, err, extent.ErrUnavailable)
 	})
 }
 

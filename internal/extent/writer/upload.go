@@ -246,7 +246,8 @@ func (u *Upload) checkReportedDamage(ctx context.Context, stripes map[*openExten
 			continue
 		}
 		u.writer.mutex.Lock()
-		damaged := row.MissingSlots().Subtract(target.missing)
+		// A slot that another stripe has skipped is missing anyway, so only a report shows its damage.
+		damaged := row.MissingSlots().Subtract(target.missing).Union(cluster.FindSlotsReportedAfter(row, 0))
 		u.writer.mutex.Unlock()
 		for _, slots := range slotSets {
 			if intact := slots.Subtract(damaged); !target.geometry.IsDurable(intact) {
