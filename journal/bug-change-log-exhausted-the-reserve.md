@@ -15,11 +15,12 @@ Only checkpoints retire the log, and they wait in a full cluster. The log theref
 ## Fix
 
 Quarantines do not wait for a late log if no group accepts uploads and a drive has less space than compaction leaves.
+That drive must be in a group with enough online drives for a write. Without this condition, an outage and one exhausted drive also ended the wait, as a model's test showed.
 Such a cluster refuses PUTs, so what the log lacks are mostly deletions. Letting every checkpoint use the reserve was rejected: those of a large index need most of it.
 
 ## Test
 
-`TestFullClusterWhoseLogHasExhaustedTheReserveFreesSpace`, `TestFullClusterWithAReserveWaitsForItsLog`
+`TestFullClusterWhoseLogHasExhaustedTheReserveFreesSpace`, `TestFullClusterWithAReserveWaitsForItsLog`, `TestOutageWithAnExhaustedDriveWaitsForItsLog`
 
 ## Cost
 

@@ -43,5 +43,5 @@ These were seen once or only read, and have no test.
 - One lost stripe may end the repair of a quarantined extent. A full cluster with a site down, and its upgrade, were not tested.
 - A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
-- Quarantines also stop waiting for a late log if an outage leaves no group writable while one drive is exhausted. The retention logs nothing when it records a fork.
+- The retention logs nothing when it records a fork.
 - After a correction of the clocks, the time floor twice fell one epoch late. An overwrite within 1.1 s of a start or a split may repeat a date if the time has just reached the floor.

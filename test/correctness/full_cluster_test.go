@@ -3,12 +3,15 @@ package correctness
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -75,6 +78,26 @@ func TestFullClusterWithAReserveWaitsForItsLog(t *testing.T) {
 		time.Sleep(time.Minute)
 		if f.checkFilesDeleted(extentID) == nil {
 			t.Error("the full cluster deleted an extent of its recovery point")
+		}
+	})
+}
+
+// One drive is exhausted, but the log is late because no group has enough online drives.
+func TestOutageWithAnExhaustedDriveWaitsForItsLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, extentID := deleteWithFailedLog(t)
+		requireNoError(t, f.Node(0).SetFaults(node.Faults{Drives: map[string]node.DriveFault{f.Config.Nodes[0].Drives[0]: {IsFull: true}}}))
+		for _, nodeIndex := range slices.Concat(f.ListSite(1), f.ListSite(2)) {
+			for _, filesystem := range f.Disks(nodeIndex).Drives {
+				filesystem.Fail()
+			}
+		}
+		const outageDuration = 40 * time.Second
+		time.Sleep(outageDuration)
+		state, err := f.Node(0).Control.ReadDeletionState(t.Context(), cluster.ExtentGroupID(extentID), nil)
+		if err != nil || state.QuarantinePeriod < outageDuration {
+			t.Errorf("the quarantine period is %v with error %v, expected at least %v", state.QuarantinePeriod, err, outageDuration)
 		}
 	})
 }

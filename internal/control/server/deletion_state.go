@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -57,14 +58,20 @@ func (l *leader) computeRecoveryPointAgeMs() int64 {
 	return (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
 }
 
-// isOutOfSpace reports that no group accepts uploads, and that a drive has less space than compaction leaves. The log
-// may then wait for the space that the quarantined extents hold.
+// isOutOfSpace reports that no group accepts uploads, and that one with enough online drives has a drive with less space
+// than compaction leaves. The log may then wait for the space that the quarantined extents hold.
 func (l *leader) isOutOfSpace() bool {
 	m := l.getMap()
+	driveIDs := map[uint64]bool{}
 	for _, group := range m.Groups {
 		if schedule.IsGroupWritable(m, group) {
 			return false
 		}
+		if !cluster.IsWideGroup(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group)) {
+			for _, driveID := range group.DriveIds {
+				driveIDs[driveID] = m.IsDriveOnline(driveID)
+			}
+		}
 	}
-	return l.liveness.hasExhaustedDrive(m)
+	return l.liveness.hasExhaustedDrive(driveIDs)
 }

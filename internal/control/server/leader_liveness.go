@@ -117,13 +117,13 @@ func (l *liveness) findRecoveryLag() (lag time.Duration) {
 	return lag
 }
 
-// hasExhaustedDrive reports whether an online drive has less space than compaction must leave.
-func (l *liveness) hasExhaustedDrive(m *cluster.Map) bool {
+// hasExhaustedDrive reports whether one of driveIDs has less space than compaction must leave.
+func (l *liveness) hasExhaustedDrive(driveIDs map[uint64]bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range l.nodes {
 		for _, report := range record.heartbeat.Drives {
-			if m.IsDriveOnline(report.Id) && int64(report.AvailableBytes) < drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack) {
+			if driveIDs[report.Id] && int64(report.AvailableBytes) < drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepack) {
 				return true
 			}
 		}
