@@ -61,7 +61,7 @@ const (
 	AllExtents ExtentFilter = iota
 	// AbandonedExtents are open, and their writer is dead or their group generation is old.
 	AbandonedExtents
-	// DegradedExtents satisfy IsCopiedByMoves and have missing slots.
+	// DegradedExtents satisfy IsRebuiltByRepair and have missing slots.
 	DegradedExtents
 	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
 	// never measured or assessed, last measured before the audit period, at the compaction threshold or in need of

@@ -95,10 +95,16 @@ func IsSealedData[Count uint32 | uint64, Extents extentOrClass[Count]](extents E
 	return (extents.GetState() == clusterpb.Extent_SEALED || extents.GetHasProvisionalSeal()) && extents.GetBlockCount() > 0
 }
 
-// IsCopiedByMoves reports whether moves copy and repair rebuilds an extent, or the extents of a class. Undelete and the older recovery
-// points need the quarantined ones, but one that cannot be decoded must not block a drain.
+// IsRebuiltByRepair reports whether repair rebuilds the decodable stripes of an extent, or of the extents of a class.
+// Undelete and the older recovery points need the quarantined ones.
+func IsRebuiltByRepair[Count uint32 | uint64](extents extentOrClass[Count]) bool {
+	return IsSealedData(extents) || extents.GetState() == clusterpb.Extent_QUARANTINED && extents.GetBlockCount() > 0
+}
+
+// IsCopiedByMoves reports whether moves copy an extent, or the extents of a class. A quarantined one with an undecodable
+// stripe must not block a drain, so repair rebuilds its slot after the move.
 func IsCopiedByMoves[Count uint32 | uint64](extents extentOrClass[Count]) bool {
-	return IsSealedData(extents) || extents.GetState() == clusterpb.Extent_QUARANTINED && extents.GetBlockCount() > 0 && !extents.GetUnrecoverable()
+	return IsSealedData(extents) || IsRebuiltByRepair(extents) && !extents.GetUnrecoverable()
 }
 
 // ComputeClassMargin returns how many more shards the extents of class can lose when only the
@@ -128,7 +134,8 @@ func CountSlotBlocks(summary *clusterpb.GroupSummary) uint64 {
 	return blockCount
 }
 
-// CountMissingBlocks returns the number of shard blocks that repair has to rebuild in a group.
+// CountMissingBlocks returns the number of shard blocks that repair has to rebuild in a group. It omits the quarantined
+// extents with an undecodable stripe, whose slots stay missing.
 func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
 	var blockCount uint64
 	for _, class := range summary.GetClasses() {

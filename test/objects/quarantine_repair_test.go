@@ -16,14 +16,18 @@ func (f *fixture) quarantineObject(key string) *clusterpb.Locator {
 	f.putObject(key, generateBytes(1, 100_000))
 	locator := f.getFirstLocator(key)
 	f.deleteObject(key)
+	f.waitForQuarantine(locator.ExtentId)
+	return locator
+}
+
+func (f *fixture) waitForQuarantine(extentID uint64) {
 	f.WaitUntil(func() error {
-		row, err := f.Node(0).Control.GetExtent(f.t.Context(), locator.ExtentId)
+		row, err := f.Node(0).Control.GetExtent(f.t.Context(), extentID)
 		if err == nil && row.State != clusterpb.Extent_QUARANTINED {
 			return fmt.Errorf("the state is %v, expected QUARANTINED", row.State)
 		}
 		return err
 	})
-	return locator
 }
 
 func (f *fixture) waitForValidShard(shard drive.Shard, blockCount uint32) {
@@ -39,6 +43,35 @@ func TestQuarantinedExtentIsRebuilt(t *testing.T) {
 		shard := drive.LocateShard(member.Control.Map(), locator.ExtentId, 1)
 		requireError(t, member.Drives.Delete(t.Context(), shard), nil)
 		f.waitForValidShard(shard, locator.UnitBlockCount)
+	}, "quarantine_period=1h", "scrub_period=20s")
+}
+
+// The rebuild of the first slot marks the extent as unrecoverable, before the other slots lose their files.
+func TestQuarantinedExtentWithALostStripeIsRebuilt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("lost", generateBytes(1, 1000))
+		f.putObject("intact", generateBytes(2, 1000))
+		lost, intact, member := f.getFirstLocator("lost"), f.getFirstLocator("intact"), f.Node(0)
+		if lost.ExtentId != intact.ExtentId || lost.StripeBlock != 0 {
+			t.Fatalf("the locators are {%v} and {%v}, expected the first stripes of one extent", lost, intact)
+		}
+		f.deleteObject("lost")
+		f.deleteObject("intact")
+		f.waitForQuarantine(lost.ExtentId)
+		locateShard := func(slot int) drive.Shard { return drive.LocateShard(member.Control.Map(), lost.ExtentId, slot) }
+		for slot := range 12 {
+			requireError(t, f.findFilesystem(locateShard(slot)).FlipBit(drive.ShardFilePath(lost.ExtentId, slot), 100), nil)
+		}
+		for slot := range 3 {
+			requireError(t, member.Drives.Delete(t.Context(), locateShard(slot)), nil)
+			f.WaitUntil(func() error {
+				states, err := member.Drives.Verify(t.Context(), drive.ClassClient, locateShard(slot), intact.StripeBlock, intact.UnitBlockCount)
+				return errors.Join(err, states.Err(intact.StripeBlock))
+			})
+		}
+		if row, err := member.Control.GetExtent(t.Context(), lost.ExtentId); !row.GetUnrecoverable() {
+			t.Errorf("the extent is {%v} with error %v, expected an unrecoverable one", row, err)
+		}
 	}, "quarantine_period=1h", "scrub_period=20s")
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -29,10 +30,13 @@ func (l *leader) runRepairSurveys(ctx context.Context) {
 
 func (l *leader) findBusyMaintainers(ctx context.Context) (map[uint32]bool, error) {
 	busy := map[uint32]bool{}
+	isDegraded := func(class *clusterpb.ExtentClass) bool {
+		return cluster.IsRebuiltByRepair(class) && !class.MissingSlots().IsEmpty()
+	}
 	return busy, l.readExtents(ctx, func(lister state.Lister) error {
 		m, summaries := l.machine.Load().Snapshot()
 		for groupID, summary := range summaries {
-			if cluster.CountMissingBlocks(summary) > 0 {
+			if slices.ContainsFunc(summary.GetClasses(), isDegraded) {
 				busy[m.GroupMaintainer(m.Groups[groupID])] = true
 			}
 		}

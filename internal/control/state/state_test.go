@@ -376,7 +376,7 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 	case cluster.AbandonedExtents:
 		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || row.GroupGeneration < m.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
-		return (isSealed || row.State == clusterpb.Extent_QUARANTINED && !row.Unrecoverable) && !row.MissingSlots().IsEmpty()
+		return (isSealed || row.State == clusterpb.Extent_QUARANTINED) && !row.MissingSlots().IsEmpty()
 	case cluster.UnscrubbedExtents:
 		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs/8*7
 	}

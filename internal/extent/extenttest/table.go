@@ -176,7 +176,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.AbandonedExtents:
 		return row.State == clusterpb.Extent_OPEN && (t.deadWriters[row.WriterId] || row.GroupGeneration < clusterMap.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
-		return cluster.IsCopiedByMoves(row) && !row.MissingSlots().IsEmpty()
+		return cluster.IsRebuiltByRepair(row) && !row.MissingSlots().IsEmpty()
 	case cluster.CollectableExtents:
 		return isSealed && row.MeasuredMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:

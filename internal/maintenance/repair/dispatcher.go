@@ -64,7 +64,7 @@ func (f failure) addAttempt(failed *task, err error) failure {
 	if next.generation == f.generation && next.online == f.online {
 		next.salvagedSlots = f.salvagedSlots
 	}
-	if errors.Is(err, errLostStripe) && cluster.IsSealedData(failed.row) {
+	if errors.Is(err, errLostStripe) {
 		if !failed.isCopy {
 			next.salvagedSlots = next.salvagedSlots.With(failed.slot)
 		}
@@ -155,7 +155,11 @@ func (d *dispatcher) planQueue() {
 		}
 		failed := d.failures[extentID]
 		next := planTask(clusterMap, row, failed.count)
-		if _, isRunning := d.running[extentID]; next != nil && !isRunning && (!now.Before(failed.retryTime) || next.online != failed.online) {
+		if _, isRunning := d.running[extentID]; next == nil || isRunning {
+			continue
+		}
+		// Moves do not wait for an extent that they do not copy, so its repair starts at each change of the slots.
+		if !now.Before(failed.retryTime) || next.online != failed.online || !cluster.IsCopiedByMoves(row) && next.group.Generation != failed.generation {
 			d.queue = append(d.queue, next)
 		}
 	}

@@ -47,13 +47,13 @@ type task struct {
 // step, so that one bad destination does not block the others.
 func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) *task {
 	group := clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
-	if !cluster.IsCopiedByMoves(row) || group == nil {
+	if !cluster.IsRebuiltByRepair(row) || group == nil {
 		return nil
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
 	slots := slices.Collect(findRebuildableSlots(row, t.online).All())
 	stepCount := len(slots)
-	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
+	if move := group.Move; move != nil && cluster.IsCopiedByMoves(row) && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
 	}
 	if stepCount == 0 {

@@ -96,7 +96,7 @@ func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool
 func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory *groupInventory) error {
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtentsWithTimeout(ctx, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, callTimeout, func(row *clusterpb.Extent) error {
-		if cluster.IsCopiedByMoves(row) {
+		if cluster.IsRebuiltByRepair(row) {
 			rows = append(rows, row)
 		}
 		return nil
@@ -116,7 +116,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	lostRecordCounts := map[uint64]int{}
 	for _, row := range rows {
 		failures = append(failures, s.compareFileLengths(ctx, row, fileLengths))
-		if !row.Unrecoverable {
+		if !row.Unrecoverable || row.State == clusterpb.Extent_QUARANTINED {
 			continue
 		}
 		count, isReported := inventory.lostRecordCounts[row.Id]
