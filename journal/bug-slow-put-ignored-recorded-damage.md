@@ -24,4 +24,4 @@ If control does not answer, the commit proceeds, because uploads must continue w
 ## Cost
 
 One call to control for each such extent, and up to 1 s without control. The reports need cluster version 5.
-A row does not name the damaged stripe. The PUT can therefore get `SlowDown` although its stripes are intact: if a reader has reported the skipped blocks, or another node has sealed the extent in an outage.
+A row does not name the damaged stripe. The PUT can therefore get 503 although its stripes are intact: if a reader has reported the skipped blocks, or another node has sealed the extent in an outage.
