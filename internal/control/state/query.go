@@ -125,7 +125,9 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		isSelected = l.isAbandoned
 	case cluster.DegradedExtents:
 		maxRanks = map[workIndex]int64{degradedIndex: 0}
-		isSelected = func(row *clusterpb.Extent) bool { return cluster.IsRebuiltByRepair(row) && !row.MissingSlots().IsEmpty() }
+		isSelected = func(row *clusterpb.Extent) bool {
+			return cluster.IsRebuiltByRepair(row) && !row.MissingSlots().IsEmpty()
+		}
 		found, err := l.hasClass(group.Id, func(class *clusterpb.ExtentClass) bool {
 			return class.State == clusterpb.Extent_QUARANTINED && cluster.IsRebuiltByRepair(class) && !class.MissingSlots().IsEmpty()
 		})
