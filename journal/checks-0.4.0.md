@@ -23,6 +23,16 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | Four histories with faults and power loss, with the independent checker | `d3089a4` to `5da21ed` | No violation in 232,459 requests |
 | The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. |
 
+## Leads that were not bugs
+
+Each ran once on the in-process cluster.
+
+| Lead | Result |
+| --- | --- |
+| A seal that ends before a lost tail hides its objects. | Eleven drives of an open extent were destroyed, and the twelfth lacked the last stripe. The seal omitted that stripe, repair marked the extent, and `damaged` listed the object. Drives that lack an acknowledged stripe are too few to decode an earlier one, so repair always marks it. |
+| A drain of two sites' slots of an unused open extent raises `STRIPES_UNDECODABLE`. | After eight moves in one group and a restart of all nodes, no extent was marked. A move waits until its group has no open extent. |
+| An extent's fence fails on a completely full drive. | With `ENOSPC` for the superblock of one drive, the extent was sealed. With it on all drives, the seal waited until space returned, and the objects stayed readable. |
+
 ## Leads
 
 These were seen once or only read, and have no test.
@@ -30,17 +40,14 @@ These were seen once or only read, and have no test.
 - On links of 1 MB/s with 100 ms between sites, 1,500 concurrent PUTs made control unavailable until at least 40 s after the load, also with 0.3.0.
 - After repeated power losses and emptied index directories, `recover --confirm` did not return within 150 s on a saturated machine. Likewise, eight DELETEs got 500 during a site's restart in an upgrade.
 - `MARGIN_EXHAUSTED` appeared for 40 s after a power loss without damage, and `DATA_UNRECOVERABLE` once while drives were only absent.
-- Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, a seal that ends before a lost tail relies on repair to notice it.
+- Before cluster version 5, an open extent that loses all its drives is found only by the audit. At any version, so is a last stripe whose header is corrupt on all its drives, which looks like a torn write.
 - A permanent error before a recovery has reconciled the buckets would block DeleteBucket and the release. A reading of those steps found only one: the limit of 32 MiB for all bucket configurations, if control adopts a versioning state. Deleting a configuration should end it.
 - `attest --accept-data-loss` writes no list of unindexed uploads.
 - A gateway that was cut off from its own site needed 5 to 26 s for a large map.
-- An extent's fence fails on a completely full drive. Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
+- Routine repacking may keep moves for balance waiting. `damaged` takes about 0.25 s for each key that it lists.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
-- A drain that replaces two sites' slots of an unused open extent might raise `STRIPES_UNDECODABLE` if its gateway then dies.
-- If an index leader's store fails while its process runs, its log extent stays open, by the code until the process ends. That can delay an erasure.
 - After a fork in which the minority has removed the majority's replicas, the majority can be the one that is contradicted. No row is deleted, and the runbook covers it. Two histories that each keep a leader are [not compared](bug-minority-was-never-contradicted.md).
-- A repeated `recover` after the refusal of a single survivor prints the time of the checkpoints as its recovery point, and exits with 2, although the log was complete.
-- One lost stripe may end the repair of a quarantined extent. A full cluster with a site down, and its upgrade, were not tested.
+- A full cluster with a site down, and its upgrade, were not tested.
 - A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
 - The retention logs nothing when it records a fork.
