@@ -27,7 +27,7 @@ The property test rejected three intermediate versions:
 | A term is absent if its second entry differs | A snapshot can end after the first entry, and then needs that leadership's first link. |
 | A term is served if its first entry matches | That entry is empty, so other voters can repeat it. Such a leadership must not truncate a served one that it precedes. |
 
-What remains is reported as ambiguous, in about 0.4% of the generated logs with a fork:
+What remains is reported as ambiguous, in 473 of 107,885 generated logs with a fork:
 
 - More than eight terms in a row have logged nothing, or all voters have restarted between a split and the child's first link. The log then lacks the ancestry.
   The first case has the same records with and without a fork, so it also warns in one history, if a link is repeated across those terms. An unbounded list in every link was not attempted.

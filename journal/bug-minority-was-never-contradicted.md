@@ -21,7 +21,7 @@ so a stale, removed or re-added replica is not contradicted.
 | Comparing a snapshot offer for another replica ID | The majority offers nothing to a store that only the lost history has used. |
 | Asking only the voters of the newest reported descriptor | The minority's own can have the highest generation. |
 
-The majority is still the contradicted side if a descriptor of the minority has a higher generation and has removed its replicas. The group then stops with all its rows, and step 4 of the runbook applies.
+The majority is still the contradicted side if a descriptor of the minority has a higher generation and has removed its replicas. The group then stops with all its rows, and step 4 of the runbook restored the served history on real processes.
 That was left as it is: a removed replica cannot tell whether the other side has a quorum, and stopping is the safe answer if it has. A group that only the lost history has split off is not compared;
 its parent is. Two histories that each keep a leader, on disjoint voters, do not poll.
 
