@@ -66,12 +66,13 @@ func (h *Host) startQueuedSnapshots() {
 			delete(r.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}
+		// A failed read of the history panics, which must not leave the view open.
+		history := r.log.prependTermArchive(r.log.extendTermHistory(r.hardState.commit))
 		view, err := h.openView(r.descriptor)
 		failStoreOnError(err)
 		observerParts := h.config.Observer.ExportState(r.groupID)
 		h.sendingSnapshotCount++
 		r.runningSnapshotCount++
-		history := r.log.prependTermArchive(r.log.extendTermHistory(r.hardState.commit))
 		h.goroutines.Go(func() {
 			defer view.Close()
 			index, err := h.sendSnapshot(view, observerParts, history, recipient)

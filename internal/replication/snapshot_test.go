@@ -104,6 +104,22 @@ func TestFailedSnapshotDoesNotStallFollower(t *testing.T) {
 	})
 }
 
+// A failed store is reopened only after its host has closed, which waits for all views.
+func TestStoreThatFailsAtTheStartOfASnapshotCloses(t *testing.T) {
+	runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+		c.Crash(5)
+		c.putMany("key", 8, 1000)
+		leader := c.Host(1)
+		requireNoError(t, leader.DamageTermArchive(rootGroupID))
+		c.Start(5)
+		<-leader.Failed()
+		timeout := time.AfterFunc(time.Minute, func() { panic("the failed host has not closed within a minute") })
+		c.Stop(1)
+		timeout.Stop()
+		c.put("later", "value")
+	})
+}
+
 func TestDivergedReplicaIsReplaced(t *testing.T) {
 	for role, divergedNodeID := range map[string]uint32{"leader": 1, "follower": 5} {
 		t.Run(role, func(t *testing.T) {
