@@ -22,5 +22,6 @@ The inventory and repair now cover those extents, at the priority of quarantined
 
 ## Cost
 
-Their slots stay missing, so one rebuild is repeated every 2 minutes until the quarantine ends, and logs a warning. Meanwhile each poll reads all quarantined rows of the group.
+Their slots stay missing, so the rebuild of one of them, in turn, is repeated every 2 minutes until the quarantine ends, and logs a warning. A further loss in a missing slot waits for its turn.
+Meanwhile each poll reads all quarantined rows of the group.
 They are not scrubbed, health does not count them, and a drain does not wait for their repair.
