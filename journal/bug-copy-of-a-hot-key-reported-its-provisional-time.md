@@ -17,7 +17,7 @@ The copy learned its confirmed time from a read, which found nothing if the obje
 The confirmation returns the final time, also if a reader has made it first. A copy that reads a provisional time gets 500.
 
 With three copying clients for each of four keys and 40 ms between sites, 126 of 8,659 reads differed before, and 4 of 8,026 after. In a traced run, all 6 that differed were among the 23 reads that had
-given up after eight provisional times.
+[given up after eight provisional times](bug-read-of-a-hot-key-returned-a-provisional-time.md).
 
 A copy gets 500 if a response is lost and the object is replaced before it asks again, unless the successor has the same second.
 
@@ -35,4 +35,3 @@ A copy whose confirmation fails gets 500, although it has taken effect. Other co
 | --- | --- |
 | A reader confirms the time, and the object is replaced, before the copy's confirmation arrives: `TestWriteWithALateResponseReportsNoEarlierTime` | No row then has the final time. Refusing every copy whose successor has another second passed that test, but 192 of 2,171 copies got 500 in the stress without faults. |
 | A read whose confirmation fails: `TestReadWhoseConfirmationFailsReturnsTheFinalTime` | With a refusal, the object in that test was unreadable while its range refused the write, as a range with full drives does. |
-| A read that gives up after eight provisional times: `TestReadsOfAHotKeyReturnFinalTimes` | Returning an object whose successor has a provisional time of the same second passed that test. `TestNullVersionsTagsAndDateConditionsAreLinearizable` then failed 17 of 30 runs, and 0 of 60 after the revert. By the code, that object was still marked as provisional, so date conditions got a wrong 412. |

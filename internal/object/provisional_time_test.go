@@ -18,7 +18,6 @@ import (
 
 // Most objects are replaced before their confirmation, so most reads find provisional times. The size identifies an object.
 func TestReadsOfAHotKeyReturnFinalTimes(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `object \d+ has the seconds \d+ and \d+`, IsIntermittent: true})
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.New(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, SiteRTT: 40 * time.Millisecond, Log: io.Discard})
 		var seconds sync.Map
@@ -47,6 +46,9 @@ func TestReadsOfAHotKeyReturnFinalTimes(t *testing.T) {
 					if err != nil {
 						t.Error(err)
 						return
+					}
+					if current.HasProvisionalTime {
+						t.Errorf("object %d has a provisional time, which no date condition matches", current.Size)
 					}
 					recordSecond(current.Size, current.Modified.Unix())
 				}
