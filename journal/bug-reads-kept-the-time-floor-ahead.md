@@ -23,3 +23,8 @@ The leader does not raise a confirmation that would lower the floor.
 ## Cost
 
 None.
+
+## A floor that falls one epoch late
+
+This was seen twice. One cause reproduces in `TestFloorFallsInTheNextEpochIfAnUncorrectedWriteIsFirst`: the first write of an epoch still has the uncorrected time.
+Later writes of that epoch cannot be told from delayed ones, so the floor falls in the next. Until then, dates do not decrease and overwrites advance them, so no date condition answers wrongly.

@@ -14,12 +14,15 @@ A split, a start and a snapshot reset the measured age of the time floor.
 
 ## Fix
 
-A floor of unknown age advances at once if it is ahead of the confirmation's time.
+The ranges of a split inherit the age. After a start or a snapshot, the first confirmation advances an unchanged floor.
+
+The first version advanced a floor of unknown age only if it was ahead of the confirmation's time. Once the time had reached the floor, overwrites that were seconds apart still had one date.
+Advancing it after every split was rejected without a measurement: with right clocks, a hot range would date writes in the future.
 
 ## Test
 
-`TestOverwriteAfterASplitAdvancesOnlyAFloorThatIsAhead`, `TestModificationTimeDecreasesOnlyAfterCorrection`
+`TestSplitKeepsTheAgeOfTheFloor`, `TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp`, `TestModificationTimeDecreasesOnlyAfterCorrection`
 
 ## Cost
 
-Each of those events can prolong such a lead by a second.
+A start or a snapshot can prolong such a lead by a second. With right clocks, it can start a lead of under a second, if that replica leads before the floor's second ends.

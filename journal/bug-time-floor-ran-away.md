@@ -22,4 +22,4 @@ The range's leader measures the age of the floor on its monotonic clock, and rai
 
 ## Cost
 
-A start, a split or a snapshot [loses the measured age](bug-split-repeated-last-modified.md).
+A start or a snapshot [loses the measured age](bug-split-repeated-last-modified.md).

@@ -48,7 +48,5 @@ These were seen once or only read, and have no test.
 - The simulation excuses any lost stripe of a quarantined recovery extent after a loss of metadata, and no mutation checks the advance of bucket IDs below cluster version 5.
 - After a fork in which the minority has removed the majority's replicas, the majority can be the one that is contradicted. No row is deleted, and the runbook covers it. Two histories that each keep a leader are [not compared](bug-minority-was-never-contradicted.md).
 - A full cluster with a site down, and its upgrade, were not tested.
-- A version whose provisional time was never confirmed, and that is hidden and then restored, might match a date condition for its predecessor.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
 - The retention logs nothing when it records a fork.
-- After a correction of the clocks, the time floor twice fell one epoch late. An overwrite within 1.1 s of a start or a split may repeat a date if the time has just reached the floor.

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -69,22 +71,88 @@ func TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp(t *testing.T) {
 		// The time has reached the floor between two writes that were raised to it.
 		f.expectStoredTime("new", epoch, 10_000, 26_000)
 		f.restartAndWaitForLeader("new")
-		time.Sleep(advanceInterval)
 		f.expectStoredTime("new", epoch, 26_000, 27_000)
 	})
 }
 
-func TestOverwriteAfterASplitAdvancesOnlyAFloorThatIsAhead(t *testing.T) {
+func TestSplitKeepsTheAgeOfTheFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		age                    time.Duration
+		sentMs, expectedSecond int64
+	}{
+		"old floor that is ahead":             {2 * advanceInterval, 12_000, 51},
+		"old floor that the time has reached": {2 * advanceInterval, 50_000, 51},
+		"new floor":                           {0, 50_000, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, indextest.Options{}, func(f *fixture) {
+				f.expectStoredTime("a", epoch, 50_000, 50_000)
+				f.expectStoredTime("z", epoch, 10_000, 50_000)
+				time.Sleep(c.age)
+				f.split("m")
+				for _, key := range []string{"a", "z"} {
+					sent := makeObjectAt(2, c.sentMs)
+					f.putObject(key, sent)
+					expectEqual(f, "second of the overwrite of "+key, []int64{sent.ModifiedMs / 1000}, []int64{c.expectedSecond})
+				}
+			})
+		})
+	}
+}
+
+func TestFloorFallsInTheNextEpochIfAnUncorrectedWriteIsFirst(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
-		f.expectStoredTime("a", epoch, 50_000, 50_000)
-		f.expectStoredTime("z", epoch, 10_000, 50_000)
-		time.Sleep(2 * advanceInterval)
-		f.split("m")
-		f.expectStoredTime("z", epoch, 12_000, 51_000)
-		sent := makeObjectAt(2, 50_000)
-		f.putObject("a", sent)
-		expectEqual(f, "second of a write within the floor's", []int64{sent.ModifiedMs / 1000}, []int64{50})
+		f.expectStoredTime("key", epoch, 900_000, 900_000)
+		f.expectStoredTime("uncorrected", epoch+1, 900_500, 900_500)
+		time.Sleep(advanceInterval)
+		f.expectStoredTime("key", epoch+1, 100_000, 901_000)
+		f.expectStoredTime("key", epoch+2, 130_000, 130_000)
 	})
+}
+
+// Version 2 commits after the second of version 1, and is not confirmed. Version 3 hides it until its deletion.
+func expectNewSecondAfterRestoration(t *testing.T, hidingMs int64, isDeleteMarker bool) {
+	hook := &oneShotHook{point: indexserver.PointCommitBeforeReply}
+	runFixture(t, hook.buildOptions(), func(f *fixture) {
+		f.configureBucket(1, versioningEnabled)
+		f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Release040) })
+		f.putObject("key", makeObjectAt(1, 1000))
+		other, _ := f.NewClient(nil)
+		hook.arm(func() { // The range then refuses the confirmation.
+			if err := other.RaiseEpochFloorEverywhere(f.ctx, epoch+1); err != nil {
+				f.t.Error(err)
+			}
+		})
+		f.putObject("key", makeObjectAt(2, 1500))
+		time.Sleep(3 * time.Second)
+		var err error
+		if hiding := makeObjectAt(3, hidingMs); isDeleteMarker {
+			_, _, err = f.client.PutDeleteMarker(f.ctx, makeKey("key"), epoch+1, hiding, index.Conditions{})
+		} else {
+			_, err = f.client.Put(f.ctx, makeKey("key"), epoch+1, hiding, index.Conditions{})
+		}
+		f.expectSuccess(err)
+		hiddenMs := f.listKeyVersions("key")[1].Object.ModifiedMs
+		_, _, err = f.client.DeleteVersion(f.ctx, makeKey("key"), epoch+1, &indexpb.VersionSelector{HasVersionId: true, VersionId: 3}, index.Conditions{})
+		f.expectSuccess(err)
+		restored, err := f.client.Get(f.ctx, makeKey("key"))
+		f.expectSuccess(err)
+		expectEqual(f, "ID and time of the restored version", []int64{int64(restored.VersionId), restored.ModifiedMs}, []int64{2, hiddenMs})
+		if restored.ModifiedMs/1000 == 1 && !restored.HasProvisionalTime {
+			f.t.Error("the restored version has the final date of its predecessor")
+		}
+	})
+}
+
+func TestUnconfirmedVersionIsRestoredWithANewSecond(t *testing.T) {
+	for name, isDeleteMarker := range map[string]bool{"overwrite": false, "delete marker": true} {
+		t.Run(name, func(t *testing.T) { expectNewSecondAfterRestoration(t, 4500, isDeleteMarker) })
+	}
+}
+
+func TestUnconfirmedVersionHiddenByAStalledWriteIsRestoredWithANewSecond(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the restored version has the final date of its predecessor`})
+	expectNewSecondAfterRestoration(t, 1600, false)
 }
 
 func TestConfirmationOfANewerEpochLowersTheFloorAfterACorrection(t *testing.T) {

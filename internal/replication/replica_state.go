@@ -69,7 +69,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 	}
 	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
 	if err == nil {
-		err = r.loadStateMachine()
+		err = r.loadStateMachine(nil)
 	}
 	if err != nil {
 		return err
@@ -86,8 +86,12 @@ func (h *Host) loadReplica(groupID uint64) error {
 	return nil
 }
 
-func (r *replica) loadStateMachine() error {
+// loadStateMachine takes a splitParent only after a split.
+func (r *replica) loadStateMachine(splitParent StateMachine) error {
 	stateMachine, err := r.host.newStateMachine(r.descriptor)
+	if inheritor, isInheritor := stateMachine.(SplitInheritor); isInheritor && splitParent != nil && err == nil {
+		inheritor.InheritFrom(splitParent)
+	}
 	r.stateMachine.Store(&stateMachine)
 	return err
 }

@@ -65,7 +65,7 @@ type floorObservation struct {
 	timeMs int64
 	epoch  uint64
 	since  time.Time
-	// isLoaded means that the floor precedes a start, a split or a snapshot, and so can be older than since.
+	// isLoaded means that the floor precedes a start or a snapshot, and so can be older than since.
 	isLoaded bool
 }
 
@@ -78,8 +78,15 @@ func (m *Machine) publishTimeFloor() {
 	m.observedFloor.Store(next)
 }
 
+// InheritFrom implements replication.SplitInheritor. A split changes neither the time floor nor its age.
+func (h hostedMachine) InheritFrom(parent replication.StateMachine) {
+	if hosted, isHosted := parent.(hostedMachine); isHosted && hosted.machine != nil {
+		h.machine.observedFloor.Store(hosted.machine.observedFloor.Load())
+	}
+}
+
 // ComputeMinConfirmationMs returns the second after the time floor of stateMachine if that floor has lasted minAdvanceInterval,
-// or is ahead of timeMs and of unknown age. It returns zero otherwise, and if a confirmation with timeMs and epoch lowers the floor.
+// or is of unknown age. It returns zero otherwise, and if a confirmation with timeMs and epoch lowers the floor.
 // A floor that is ahead of the cluster time would give one date to all overwrites until the time caught up.
 // It may run concurrently with Apply.
 func ComputeMinConfirmationMs(stateMachine replication.StateMachine, timeMs int64, epoch uint64) int64 {
@@ -88,7 +95,7 @@ func ComputeMinConfirmationMs(stateMachine replication.StateMachine, timeMs int6
 		return 0
 	}
 	floor := hosted.machine.observedFloor.Load()
-	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded && floor.timeMs > timeMs
+	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded
 	if !isDue || isCorrection(floor.timeMs, floor.epoch, time.UnixMilli(timeMs).Truncate(time.Second).UnixMilli(), epoch) {
 		return 0
 	}

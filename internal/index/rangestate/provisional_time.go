@@ -42,7 +42,7 @@ func (c *change) recordDeletedTime(deleted *indexpb.Object) {
 }
 
 // confirmTime makes the time of the key's object final and reports it, if that is the mutation's version. It follows applyTimeFloor
-// with a time from after the object's commit. The next second suffices however late that is: no predecessor has it.
+// with a time from after the object's commit.
 func (c *change) confirmTime() (indexpb.Status, error) {
 	var confirmed indexpb.Object
 	if indexpb.DecodeRow(c.mutation.Row, &confirmed) != nil {
@@ -53,12 +53,18 @@ func (c *change) confirmTime() (indexpb.Status, error) {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
 	if current.HasProvisionalTime {
-		if !c.isInFloorSecond(current) {
-			current.ModifiedMs = (current.ModifiedMs/1000 + 1) * 1000
-		}
-		current.HasProvisionalTime = false
+		c.finalizeTime(current)
 		c.setObjectRow(indexpb.EncodeRow(current))
 	}
 	c.result.Details = &indexpb.Details{ModifiedMs: current.ModifiedMs}
 	return indexpb.Status_OK, nil
+}
+
+// finalizeTime moves a provisional time to the next second, unless the floor is still in its own. That suffices however late
+// the object was committed: no predecessor has that second.
+func (c *change) finalizeTime(object *indexpb.Object) {
+	if object.HasProvisionalTime && !c.isInFloorSecond(object) {
+		object.ModifiedMs = (object.ModifiedMs/1000 + 1) * 1000
+	}
+	object.HasProvisionalTime = false
 }

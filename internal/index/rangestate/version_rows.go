@@ -69,7 +69,7 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 	if bound, found := bounds[string(c.mutation.Key)]; found {
 		bounds[string(c.mutation.Key)] = max(bound, version.VersionNumber)
 	}
-	version.HasProvisionalTime = false // Only a current object can be confirmed.
+	c.finalizeTime(version) // Only a current object can be confirmed.
 	c.batch.Set(makeHistoryKey(c.mutation.Key, version.VersionNumber), indexpb.EncodeRow(version))
 	target := indexpb.EncodeRow(&indexpb.VersionNumber{Number: version.VersionNumber})
 	for _, rowKey := range listLookupKeys(c.mutation.Key, version) {
