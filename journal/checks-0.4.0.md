@@ -21,7 +21,7 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | 149 simulation schedules from seed 960000 | `05f30ba` | 138 passed. Nine [missed an `erasure_period` of 30 s](bug-checkpoints-of-many-ranges-delay-erasure.md), one [waited for repair](bug-retry-delay-outlasted-the-final-seal.md), and one had [an error of the test](bug-simulation-counted-deleted-voters.md). None lost data or answered wrongly. |
 | All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected, and four more in a repetition after failed builds. [Seven needed better tests](bug-tests-missed-mutations.md). |
 | Four histories with faults and power loss, with the independent checker | `d3089a4` to `5da21ed` | No violation in 232,459 requests |
-| The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. |
+| The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. Two more such upgrades, at `3149fc6`, had no gap and missed none. |
 
 ## Leads that were not bugs
 
