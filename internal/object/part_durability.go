@@ -35,27 +35,28 @@ func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part) 
 		rowsByID[row.Id] = row
 	}
 	for extentID, geometry := range geometries {
-		if intact := findIntactSlots(clusterMap, clusterMap.Groups[cluster.ExtentGroupID(extentID)], rowsByID[extentID]); !geometry.IsDurable(intact) {
+		intact, uncertain := classifySlots(clusterMap, clusterMap.Groups[cluster.ExtentGroupID(extentID)], rowsByID[extentID])
+		// Without a known loss, the stripes are as durable as at their acknowledgment.
+		if hasLoss := !geometry.Slots().Subtract(intact.Union(uncertain)).IsEmpty(); hasLoss && !geometry.IsDurable(intact) {
 			return fmt.Errorf("%w: extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, extentID, geometry, intact)
 		}
 	}
 	return nil
 }
 
-// findIntactSlots returns the slots of group that are not known to have lost the acknowledged stripes of an extent.
-// row is nil if it is unknown.
-func findIntactSlots(clusterMap *cluster.Map, group *clusterpb.Group, row *clusterpb.Extent) erasure.SlotSet {
-	usable, rebuilding := cluster.SelectSlots(group, clusterMap.IsDriveUsable), group.RebuildingSlots()
+// classifySlots returns the slots of group that count for the acknowledged stripes of an extent, and the offline ones
+// that may hold them or may have been skipped. row is nil if it is unknown.
+func classifySlots(clusterMap *cluster.Map, group *clusterpb.Group, row *clusterpb.Extent) (intact, uncertain erasure.SlotSet) {
+	usable, online, lost := cluster.SelectSlots(group, clusterMap.IsDriveUsable), clusterMap.FindOnlineSlots(group), group.RebuildingSlots()
 	if !cluster.IsSealedData(row) {
-		if row != nil && row.GroupGeneration == group.GetGeneration() {
-			return usable // It was allocated on the present drives.
+		if row == nil || row.GroupGeneration != group.GetGeneration() { // It may precede the replacements.
+			usable = usable.Subtract(lost)
 		}
-		return usable.Subtract(rebuilding)
+		return usable.Intersect(online), usable.Subtract(online)
+	}
+	for _, report := range row.DamageReports {
+		lost = lost.With(int(report.Slot))
 	}
 	// A seal during an outage lists the absent drives as missing, although they hold the earlier stripes.
-	suspect := clusterMap.FindOnlineSlots(group).Union(rebuilding)
-	for _, report := range row.DamageReports {
-		suspect = suspect.With(int(report.Slot))
-	}
-	return usable.Subtract(row.MissingSlots().Intersect(suspect))
+	return usable.Subtract(row.MissingSlots()), usable.Intersect(row.MissingSlots()).Subtract(online.Union(lost))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 )
 
-func TestIntactSlotsOmitOnlyKnownLosses(t *testing.T) {
+func TestSlotsAreIntactUncertainOrLost(t *testing.T) {
 	// Slot 0 has failed. Slots 1 and 2 are online, slots 3 to 5 are offline, and slots 2 and 3 are being rebuilt.
 	clusterMap := &cluster.Map{Drives: map[uint64]*clusterpb.Drive{}, Nodes: map[uint32]*clusterpb.Node{0: {}, 1: {Down: true}}}
 	group := &clusterpb.Group{Generation: 2}
@@ -21,17 +21,17 @@ func TestIntactSlotsOmitOnlyKnownLosses(t *testing.T) {
 	damaged := &clusterpb.Extent{State: clusterpb.Extent_SEALED, BlockCount: 1, DamageReports: []*clusterpb.DamageReport{{Slot: 4}}}
 	damaged.SetMissingSlots(erasure.SlotSetOf(1, 3, 4, 5))
 	for name, test := range map[string]struct {
-		row      *clusterpb.Extent
-		expected erasure.SlotSet
+		row                               *clusterpb.Extent
+		expectedIntact, expectedUncertain erasure.SlotSet
 	}{
-		"unknown":                   {nil, erasure.SlotSetOf(1, 4, 5)},
-		"open before a replacement": {&clusterpb.Extent{GroupGeneration: 1}, erasure.SlotSetOf(1, 4, 5)},
-		"open on present drives":    {&clusterpb.Extent{GroupGeneration: 2}, erasure.SlotSetOf(1, 2, 3, 4, 5)},
-		"rebuilt":                   {&clusterpb.Extent{State: clusterpb.Extent_SEALED, BlockCount: 1}, erasure.SlotSetOf(1, 2, 3, 4, 5)},
-		"damaged":                   {damaged, erasure.SlotSetOf(2, 5)},
+		"unknown":                   {nil, erasure.SlotSetOf(1), erasure.SlotSetOf(4, 5)},
+		"open before a replacement": {&clusterpb.Extent{GroupGeneration: 1}, erasure.SlotSetOf(1), erasure.SlotSetOf(4, 5)},
+		"open on present drives":    {&clusterpb.Extent{GroupGeneration: 2}, erasure.SlotSetOf(1, 2), erasure.SlotSetOf(3, 4, 5)},
+		"rebuilt":                   {&clusterpb.Extent{State: clusterpb.Extent_SEALED, BlockCount: 1}, erasure.SlotSetOf(1, 2, 3, 4, 5), erasure.SlotSet{}},
+		"damaged":                   {damaged, erasure.SlotSetOf(2), erasure.SlotSetOf(5)},
 	} {
-		if actual := findIntactSlots(clusterMap, group, test.row); actual != test.expected {
-			t.Errorf("%s: the intact slots are %v, expected %v", name, actual, test.expected)
+		if intact, uncertain := classifySlots(clusterMap, group, test.row); intact != test.expectedIntact || uncertain != test.expectedUncertain {
+			t.Errorf("%s: slots %v are intact and %v uncertain, expected %v and %v", name, intact, uncertain, test.expectedIntact, test.expectedUncertain)
 		}
 	}
 }
