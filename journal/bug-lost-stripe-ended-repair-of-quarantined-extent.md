@@ -18,7 +18,7 @@ The inventory and repair now cover those extents, at the priority of quarantined
 
 ## Test
 
-`TestQuarantinedExtentWithALostStripeIsRebuilt`
+`TestQuarantinedExtentWithALostStripeIsRebuilt`. `TestQuarantinedExtentWithALostStripeIsScrubbed` is expected to fail.
 
 ## Cost
 

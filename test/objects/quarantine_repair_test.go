@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // quarantineObject writes and deletes key, and returns its locator once the extent is quarantined.
@@ -48,6 +50,26 @@ func TestQuarantinedExtentIsRebuilt(t *testing.T) {
 
 // The rebuild of the first slot marks the extent as unrecoverable, before the other slots lose their files.
 func TestQuarantinedExtentWithALostStripeIsRebuilt(t *testing.T) {
+	runWithLostStripe(t, func(*fixture, *clusterpb.Locator) {})
+}
+
+func TestQuarantinedExtentWithALostStripeIsScrubbed(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the flipped bit remains`})
+	runWithLostStripe(t, func(f *fixture, intact *clusterpb.Locator) {
+		shard := drive.LocateShard(f.Node(0).Control.Map(), intact.ExtentId, 11)
+		offset := int64(intact.StripeBlock)*drive.BlockSize + 100
+		requireError(f.t, f.findFilesystem(shard).FlipBit(drive.ShardFilePath(shard.ExtentID, shard.Slot), offset), nil)
+		time.Sleep(time.Minute)
+		states, err := f.Node(0).Drives.Verify(f.t.Context(), drive.ClassClient, shard, intact.StripeBlock, intact.UnitBlockCount)
+		requireError(f.t, err, nil)
+		if err := states.Err(intact.StripeBlock); err != nil {
+			f.t.Errorf("the flipped bit remains after three scrub periods: %v", err)
+		}
+	})
+}
+
+// runWithLostStripe requires the rebuild of a quarantined extent whose first stripe is lost, and then calls test with its second.
+func runWithLostStripe(t *testing.T, test func(f *fixture, intact *clusterpb.Locator)) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("lost", generateBytes(1, 1000))
 		f.putObject("intact", generateBytes(2, 1000))
@@ -72,6 +94,7 @@ func TestQuarantinedExtentWithALostStripeIsRebuilt(t *testing.T) {
 		if row, err := member.Control.GetExtent(t.Context(), lost.ExtentId); !row.GetUnrecoverable() {
 			t.Errorf("the extent is {%v} with error %v, expected an unrecoverable one", row, err)
 		}
+		test(f, intact)
 	}, "quarantine_period=1h", "scrub_period=20s")
 }
 
