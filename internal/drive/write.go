@@ -115,9 +115,16 @@ func (d *drive) trim(key fileKey, blockCount uint32, generation uint64) error {
 		if err != nil && generation != 0 {
 			return err
 		}
+		removesBlocks := writer.writtenSize > int64(blockCount)*BlockSize
 		writer.writtenSize = min(writer.writtenSize, int64(blockCount)*BlockSize)
-		if err := writer.closeFile(); err != nil || blockCount > 0 {
+		if err := writer.closeFile(); err != nil || blockCount > 0 && !removesBlocks {
 			return err
+		}
+		if blockCount > 0 { // A power loss must not bring back blocks that an erasure has reported as gone.
+			if err := writer.openFile(drivefs.ModeWrite); err != nil {
+				return err
+			}
+			return errors.Join(writer.syncFile(), writer.closeFile())
 		}
 		if err := d.filesystem.Remove(key.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

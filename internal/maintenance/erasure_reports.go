@@ -56,6 +56,8 @@ type FileSweep struct {
 	// FileCount includes the files that are not in Quarantine.
 	FileCount  int
 	Quarantine FileQuarantine
+	// UntrimmedCount counts the files that are longer than the seal of their extent.
+	UntrimmedCount int
 	// Err is set if the sweep may have missed files.
 	Err error
 }
@@ -72,6 +74,8 @@ func (s FileSweep) BuildReport(kind clusterpb.ErasureReport_Kind, groupID uint32
 	switch {
 	case s.FileCount > 0:
 		report.Detail = fmt.Sprintf("%d files, %d of them in quarantine", s.FileCount, len(s.Quarantine))
+	case s.UntrimmedCount > 0:
+		report.Detail = fmt.Sprintf("%d files are not yet trimmed to the seal of their extent", s.UntrimmedCount)
 	case s.Err != nil:
 		report.Detail = "a drive could not be examined"
 	default:

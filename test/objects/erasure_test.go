@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
@@ -18,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/test/filesearch"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
 )
@@ -295,4 +297,27 @@ func runWithOneLeader(t *testing.T, splitCount int, erasurePeriod time.Duration,
 		f.Network.SetLatency(func(_, _ uint32) time.Duration { return 35 * time.Millisecond }, 0)
 		f.requireRecoveryExtentsToExpire(max(time.Minute, erasurePeriod*4/3))
 	}, settings...)
+}
+
+// The block stands for a stripe that a paused drive has appended after it missed the trim of the seal.
+func TestErasureCoversBlocksBeyondASeal(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		keptContent := generateBytes(1, 200_000)
+		f.putObject(keptKey, keptContent)
+		time.Sleep(20 * time.Second)
+		row, err := f.Node(0).Control.GetExtent(t.Context(), f.getFirstLocator(keptKey).ExtentId)
+		requireError(t, err, nil)
+		block := buffer.Get(drive.BlockSize)
+		copy(block.Bytes, erasedText)
+		drive.WriteTrailers(block.Bytes, row.Id, 0, row.BlockCount)
+		shard := drive.LocateShard(f.Node(0).Control.Map(), row.Id, 0)
+		payload := rpc.Payload{Buffer: block, Bytes: block.Bytes}
+		requireError(t, f.Node(0).Drives.WriteRepair(t.Context(), drive.ClassRepair, shard, row.BlockCount, payload), nil)
+		if len(f.findErasedText()) == 0 {
+			t.Fatal("no file has the block before the erasure")
+		}
+		f.startErasure()
+		f.waitForErasure()
+		f.requireErased(keptContent)
+	}, "audit_period=720h")
 }

@@ -73,6 +73,20 @@ func (s *sweeper) measureDueExtents(ctx context.Context, rows []*clusterpb.Exten
 	})
 }
 
+// countUntrimmedFiles counts the blockCounts that exceed the final seal of row. No measurement covers those blocks, which
+// remain until the scrubber trims them. An extent that was never measured is still dated by its allocation.
+func countUntrimmedFiles(row *clusterpb.Extent, blockCounts []uint32, collectableEpoch uint64) (fileCount int) {
+	if row.State == clusterpb.Extent_OPEN || row.HasProvisionalSeal || row.Epoch > collectableEpoch || cluster.IsRecoveryExtent(row.Id) {
+		return 0
+	}
+	for _, blockCount := range blockCounts {
+		if blockCount > row.BlockCount {
+			fileCount++
+		}
+	}
+	return fileCount
+}
+
 // reportErasure publishes the result of a sweep that has read all rows of a group.
 func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files maintenance.FileSweep) {
 	clusterMap := s.Source.Map()

@@ -94,9 +94,10 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Map: s.Source.Map(), Quarantine: s.getQuarantine(groupID)}
-	strays, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
+	strays, blockCounts, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
+		files.UntrimmedCount += countUntrimmedFiles(row, blockCounts[row.Id], files.Map.Header.CollectableEpoch)
 		delete(strays, row.Id)
 		rows = append(rows, row)
 		return nil
@@ -144,10 +145,10 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 	return errors.Join(failures...)
 }
 
-// listShardFiles returns, by extent, the files of a group on those of its drives that answer.
-func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards map[uint64][]drive.Shard, unlistedDriveIDs []uint64, _ error) {
+// listShardFiles returns, by extent, the files of a group on those of its drives that answer, and their lengths.
+func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards map[uint64][]drive.Shard, blockCounts map[uint64][]uint32, unlistedDriveIDs []uint64, _ error) {
 	clusterMap := s.Source.Map()
-	shards = map[uint64][]drive.Shard{}
+	shards, blockCounts = map[uint64][]drive.Shard{}, map[uint64][]uint32{}
 	var failures []error
 	for _, driveID := range clusterMap.Groups[groupID].GetDriveIds() {
 		if !clusterMap.IsDriveOnline(driveID) {
@@ -164,9 +165,10 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 		}
 		for _, file := range files {
 			shards[file.ExtentID] = append(shards[file.ExtentID], drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot})
+			blockCounts[file.ExtentID] = append(blockCounts[file.ExtentID], file.BlockCount)
 		}
 	}
-	return shards, unlistedDriveIDs, errors.Join(failures...)
+	return shards, blockCounts, unlistedDriveIDs, errors.Join(failures...)
 }
 
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {
