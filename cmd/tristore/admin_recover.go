@@ -194,6 +194,9 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UnscannedExtentCount > 0 {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
+	if !report.IndexPoint.IsZero() {
+		fmt.Fprintln(output, "Lost empty objects and lost completions of multipart uploads are not listed. ListMultipartUploads shows those uploads as incomplete.")
+	}
 	printRecoveryWarnings(output, report.Report)
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")

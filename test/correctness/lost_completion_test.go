@@ -1,0 +1,41 @@
+package correctness
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/knownissue"
+)
+
+func TestRecoveryListsALostCompletion(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the object is lost and not listed`})
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		store, address := f.Node(0).Store, f.toAddress("video")
+		uploadID, err := store.CreateUpload(t.Context(), address, object.Upload{})
+		requireNoError(t, err)
+		part, err := store.PutPart(t.Context(), address, uploadID, 1, object.Content{Body: body{strings.NewReader("part")}, Size: 4})
+		requireNoError(t, err)
+		time.Sleep(maxLostWrites)
+		f.waitForLogWrite()
+		_, err = store.CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: []object.Part{part}})
+		requireNoError(t, err)
+		report := f.loseAndRecoverMetadata(f.ListNodes()...)
+		_, _, _, err = f.Node(0).Store.GetUpload(t.Context(), address, uploadID, 0, 1)
+		requireNoError(t, err)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		unindexed, _, err := client.ListUnindexed(t.Context(), report.IndexPoint)
+		requireNoError(t, err)
+		if !slices.ContainsFunc(unindexed, func(listed *recovery.UnindexedObject) bool { return listed.Key == address.Key }) {
+			t.Error("the object is lost and not listed")
+		}
+	})
+}
