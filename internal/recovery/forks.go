@@ -413,6 +413,9 @@ func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) (removed []*backup
 		if !v.isDiscarded(link, link.Last) {
 			return false
 		}
+		if v.idleIDs[link.Leadership.GetId()] { // Its changes precede the fork, and its predecessor may not have logged them.
+			return true
+		}
 		set.Batches = slices.DeleteFunc(set.Batches, func(batch *backuppb.ChangeBatch) bool {
 			isDiscarded := batch.Span.Overlaps(link.Span) && v.isDiscarded(link, batch.Position)
 			if isDiscarded {

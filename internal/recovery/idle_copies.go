@@ -30,17 +30,20 @@ func (h *history) listRecoveredIdleLeaderships() leadershipTable {
 			bases:       []*recoverypb.Base{{Span: &backuppb.KeySpan{}, ForkVersion: h.forkVersion}},
 			leaderships: table, lastChangeMs: h.lastChangeMsByIncarnation[incarnation],
 		}
-		idleStartMs := recovered.findIdleForkStartMs(recovered.orderLeaderships(table))
+		v := recovered.orderLeaderships(table)
+		idleStartMs := recovered.findIdleForkStartMs(v)
 		for key, r := range table {
-			if idleStartMs != 0 && r.minStartMs >= idleStartMs {
-				idle[key] = r
+			for _, t := range v.truncations { // Ranges without a fork keep their links, which can show a gap.
+				if idleStartMs != 0 && r.minStartMs >= idleStartMs && r.Span.Overlaps(t.discarded.Span) {
+					idle[key] = r
+				}
 			}
 		}
 	}
 	return idle
 }
 
-// judgeForksWithout discards the leaderships in idle, and compares the others. Those in idle have deleted no row,
+// judgeForksWithout discards the links of the leaderships in idle, and compares the others. Those in idle have deleted no row,
 // so the result lacks no deletion, whichever history the recovery has kept.
 func (h *history) judgeForksWithout(idle leadershipTable) forkVerdict {
 	active := maps.Clone(h.leaderships)
