@@ -15,11 +15,12 @@ The commit read the extent's row only if the map showed a failed or replaced dri
 ## Fix
 
 It also reads the row if a stripe has waited 2 s in an extent that is no longer written. A slot that the writer skipped for another stripe is missing anyway, and counts only with a report of damage. The first fix ignored those reports, as a model's test showed.
+The check after a failed or replaced drive counts that damage too. It did not at first, as a model read in the code.
 If control does not answer, the commit proceeds, because uploads must continue without control, and the drives have acknowledged the stripe.
 
 ## Test
 
-`TestPrepareCommitCountsDamageThatControlHasRecorded` and `TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped`
+`TestPrepareCommitCountsDamageThatControlHasRecorded`, `TestPrepareCommitCountsRecordedDamageAfterARepair` and `TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped`
 
 ## Cost
 

@@ -206,6 +206,13 @@ func (f *fixture) getRow(extentID uint64) *clusterpb.Extent {
 	return row
 }
 
+func (f *fixture) setMissingSlots(extentID uint64, slots ...int) {
+	row := f.getRow(extentID)
+	row.SetMissingSlots(erasure.SlotSetOf(slots...))
+	_, err := f.table.UpdateExtent(f.t.Context(), row)
+	extenttest.RequireNoError(f.t, err)
+}
+
 func (f *fixture) listRows() []*clusterpb.Extent {
 	f.t.Helper()
 	query := cluster.ExtentQuery{Limit: 1 << 20}

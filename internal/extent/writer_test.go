@@ -534,11 +534,8 @@ func TestPrepareCommitCountsDamageThatControlHasRecorded(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		time.Sleep(5 * time.Second)
 		prepareWithout := func(slots ...int) error {
-			row := f.getRow(record.Locator.ExtentId)
-			row.SetMissingSlots(erasure.SlotSetOf(slots...))
-			_, err := f.table.UpdateExtent(t.Context(), row)
-			extenttest.RequireNoError(t, err)
-			_, err = upload.PrepareCommit(t.Context())
+			f.setMissingSlots(record.Locator.ExtentId, slots...)
+			_, err := upload.PrepareCommit(t.Context())
 			return err
 		}
 		extenttest.RequireNoError(t, prepareWithout(0))
@@ -568,6 +565,27 @@ func TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped(t *testing.T) {
 		f.table.ReportDamage(extentID, erasure.SlotSetOf(7))
 		_, err = upload.PrepareCommit(t.Context())
 		extenttest.RequireError(t, err, extent.ErrUnavailable)
+	})
+}
+
+func TestPrepareCommitCountsRecordedDamageAfterARepair(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		upload := f.startWriter(writerConfig{}).NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		extenttest.RequireNoError(t, err)
+		time.Sleep(time.Second)
+		f.replaceSlot(1, 0)
+		f.replaceSlot(1, 1)
+		time.Sleep(5 * time.Second)
+		prepareWithout := func(slots ...int) error {
+			f.setMissingSlots(record.Locator.ExtentId, slots...)
+			_, err := upload.PrepareCommit(t.Context())
+			return err
+		}
+		extenttest.RequireNoError(t, prepareWithout(2))
+		extenttest.RequireError(t, prepareWithout(2, 3), extent.ErrUnavailable)
+		extenttest.RequireError(t, prepareWithout(1, 2), extent.ErrUnavailable)
+		extenttest.RequireNoError(t, prepareWithout())
 	})
 }
 

@@ -20,6 +20,9 @@ import (
 // driveTimeout allows for the wait behind all other classes.
 const driveTimeout = 30 * time.Second
 
+// maxRowAge bounds the calls to control during the relocations of one extent.
+const maxRowAge = 2 * time.Second
+
 // Packer opens extents, and holds their epoch leases. It is safe for concurrent use.
 type Packer struct {
 	dependencies extent.Dependencies
@@ -55,6 +58,9 @@ type Extent struct {
 	encoder  *erasure.Encoder
 	shards   []drive.Shard
 	headers  []format.UnitHeader // Of the stripes that every slot has synced.
+
+	missingSlots erasure.SlotSet // Of the row that PrepareCommit read at rowReadTime.
+	rowReadTime  time.Time
 }
 
 // Open allocates an extent in a group of width request.RepackWidth.
@@ -133,12 +139,22 @@ func (e *Extent) checkRow(row *clusterpb.Extent) error {
 	return nil
 }
 
-// PrepareCommit evaluates the durability rule against the current map, and returns the epoch of the commit.
-func (e *Extent) PrepareCommit() (epoch uint64, err error) {
+// PrepareCommit evaluates the durability rule against the current map and the damage that control has recorded, and
+// returns the epoch of the commit. It fails without an answer of control.
+func (e *Extent) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
+	if time.Since(e.rowReadTime) >= maxRowAge {
+		ctx, cancel := context.WithTimeout(ctx, driveTimeout)
+		defer cancel()
+		row, err := e.Table.GetExtent(ctx, e.row.Id)
+		if err != nil {
+			return 0, fmt.Errorf("read the row of extent %#x: %w", e.row.Id, err)
+		}
+		e.missingSlots, e.rowReadTime = row.MissingSlots(), time.Now()
+	}
 	clusterMap := e.Source.Map()
 	var intact erasure.SlotSet
 	for slot, shard := range extent.LocateShards(clusterMap, e.row.Id) {
-		if shard.DriveID == e.shards[slot].DriveID && clusterMap.IsDriveUsable(shard.DriveID) {
+		if shard.DriveID == e.shards[slot].DriveID && clusterMap.IsDriveUsable(shard.DriveID) && !e.missingSlots.Contains(slot) {
 			intact = intact.With(slot)
 		}
 	}

@@ -245,10 +245,7 @@ func (u *Upload) checkReportedDamage(ctx context.Context, stripes map[*openExten
 		if err != nil {
 			continue
 		}
-		u.writer.mutex.Lock()
-		// A slot that another stripe has skipped is missing anyway, so only a report shows its damage.
-		damaged := row.MissingSlots().Subtract(target.missing).Union(cluster.FindSlotsReportedAfter(row, 0))
-		u.writer.mutex.Unlock()
+		damaged := target.findDamagedSlots(row)
 		for _, slots := range slotSets {
 			if intact := slots.Subtract(damaged); !target.geometry.IsDurable(intact) {
 				return fmt.Errorf("%w: after damage, extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, row.Id, target.geometry, intact)
@@ -256,6 +253,14 @@ func (u *Upload) checkReportedDamage(ctx context.Context, stripes map[*openExten
 		}
 	}
 	return nil
+}
+
+// findDamagedSlots returns the slots that row shows to have lost synced units. A slot that another stripe has skipped
+// is missing anyway, so only a report shows its damage.
+func (e *openExtent) findDamagedSlots(row *clusterpb.Extent) erasure.SlotSet {
+	e.writer.mutex.Lock()
+	defer e.writer.mutex.Unlock()
+	return row.MissingSlots().Subtract(e.missing).Union(cluster.FindSlotsReportedAfter(row, 0))
 }
 
 // checkRepaired succeeds if repair has restored the durability rule, as it may during a long upload.
@@ -267,6 +272,7 @@ func (u *Upload) checkRepaired(ctx context.Context, clusterMap *cluster.Map, tar
 	if err != nil {
 		return fmt.Errorf("%w: extent %#x remains in slots %v, and its row is unknown: %w", extent.ErrUnavailable, target.row.Id, intact, err)
 	}
+	intact = intact.Subtract(target.findDamagedSlots(row))
 	if row.State == clusterpb.Extent_SEALED {
 		for slot, driveID := range clusterMap.Groups[target.groupID()].GetDriveIds() {
 			if !row.MissingSlots().Contains(slot) && clusterMap.IsDriveUsable(driveID) {

@@ -50,7 +50,7 @@ func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, r
 		if r.isOutdated(plan, r.Source.Map()) {
 			return ErrOutdatedPlan
 		}
-		epoch, err := output.PrepareCommit()
+		epoch, err := output.PrepareCommit(ctx)
 		if err != nil {
 			return err
 		}
