@@ -69,7 +69,7 @@ func (w *fileWriter) discardFile(cause error) error {
 	if err := errors.Join(w.closeDescriptor(), w.drive.checkDirectory()); err != nil {
 		return err
 	}
-	w.drive.logger.Warn("shard file was deleted or modified by another program", "file", w.key.path(), "error", cause)
+	w.drive.logger.Warn("shard file was deleted or modified by another program, or trimmed before a late append", "file", w.key.path(), "error", cause)
 	return fmt.Errorf("%w: the file was deleted or modified: %s", ErrAbsent, cause.Error())
 }
 

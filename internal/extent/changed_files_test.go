@@ -2,13 +2,16 @@ package extent_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/fault"
 )
 
 // resizeFile truncates a file to its first block. If keepsSize is set, zeros replace the other blocks.
@@ -63,4 +66,29 @@ func TestAppendDetectsChangedShardFile(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAppendAfterTheTrimOfAbortedStripesReportsNoDamage(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		var delaysNextStripe atomic.Bool
+		f.dependencies.Hook = func(point fault.Point) {
+			if point == extent.PointBeforeAppend && delaysNextStripe.Swap(false) {
+				time.Sleep(10 * time.Second)
+			}
+		}
+		writer := f.startWriter(writerConfig{})
+		extentID := f.writeRecords(writer, 1000)[0].Locator.ExtentId
+		time.Sleep(time.Second)
+		delaysNextStripe.Store(true)
+		wait := f.startWrite(writer.NewUpload(), 1000)
+		time.Sleep(200 * time.Millisecond)
+		f.Nodes[1].Stop()
+		f.Nodes[4].Stop()
+		f.writeRecords(writer, 1000) // The other drives sync its first stripe, which is aborted with the delayed one.
+		_, err := wait()
+		extenttest.RequireNoError(t, err)
+		time.Sleep(15 * time.Second)
+		extenttest.RequireEqual(t, "failover count", f.getCounter("tristore_extent_failovers_total"), 1)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(extentID).MissingSlots(), erasure.SlotSet{})
+	})
 }

@@ -50,6 +50,7 @@ type openExtent struct {
 	damaged            erasure.SlotSet      // Missing slots whose files have lost synced units.
 	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
+	isSealing          bool                 // Its seal may have trimmed the files to acknowledgedBlocks.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
 	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
@@ -198,6 +199,7 @@ func (e *openExtent) seal() {
 		}
 		w.mutex.Lock()
 	}
+	e.isSealing = true
 	request := cluster.Seal{ExtentID: e.row.Id}
 	if e.acknowledgedBlocks > 0 {
 		for stripe := range e.stragglers {

@@ -112,7 +112,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 		startTime := w.health.StartRequest(shard.DriveID)
 		s.drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
 			w.health.FinishRequest(shard.DriveID, startTime, err)
-			s.handleResponse(slot, err)
+			s.handleResponse(slot, syncedEnd, err)
 		})
 		if sentCount++; sentCount == targets.Count()/2 {
 			w.config.Hook.Reach(extent.PointDuringAppend)
@@ -153,15 +153,17 @@ func (s *stripe) runAfterSendTasks() {
 	}
 }
 
-func (s *stripe) handleResponse(slot int, err error) {
+func (s *stripe) handleResponse(slot int, syncedEnd uint32, err error) {
 	e, w := s.extent, s.extent.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	s.pending = s.pending.Without(slot)
+	// The seal's trim removes the units of aborted stripes, so their absence shows no damage.
+	mayBeTrimmed := e.isSealing && syncedEnd > e.acknowledgedBlocks
 	if err == nil {
 		s.synced = s.synced.With(slot)
 		e.syncedEnds[slot].Store(s.blocks.End)
-	} else if errors.Is(err, drive.ErrAbsent) {
+	} else if errors.Is(err, drive.ErrAbsent) && !mayBeTrimmed {
 		e.missing, e.damaged = e.missing.With(slot), e.damaged.With(slot)
 		w.config.Table.ReportDamage(e.row.Id, erasure.SlotSetOf(slot)) // For a recovery seal, or one that was already sent.
 	}
