@@ -120,6 +120,7 @@ type Evaluator struct {
 	ClockHistory *clusterpb.ClockHistory
 
 	// noncurrentNumbers has the version numbers of the key's newest noncurrent objects, without delete markers.
+	// It omits the expired ones, because the range refuses an expiry whose retained version is gone.
 	noncurrentNumbers []uint64
 }
 
@@ -165,10 +166,10 @@ func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Su
 	rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
 		return e.hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs) && len(e.noncurrentNumbers) >= int(rule.NewerNoncurrentVersions)
 	})
-	if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
-		e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
-	}
 	if rule == nil {
+		if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
+			e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
+		}
 		return nil, nil
 	}
 	return rule, &indexpb.Expiry{

@@ -64,3 +64,36 @@ func TestRulesExpireExactlyTheirVersions(t *testing.T) {
 		}
 	}
 }
+
+// The range refuses an expiry if one of its retained versions is gone, and the expiries of a scan run in any order.
+func TestNoExpiryRetainsAVersionThatTheSameScanExpires(t *testing.T) {
+	now := time.Date(2030, 1, 20, 0, 0, 0, 0, time.UTC)
+	retainTwo := &clusterpb.LifecycleRule{Enabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 2}
+	for name, test := range map[string]struct {
+		secondRule *clusterpb.LifecycleRule
+		expected   []uint64
+	}{
+		"all versions":   {&clusterpb.LifecycleRule{Enabled: true, NoncurrentDays: 1}, []uint64{4, 3, 2, 1}},
+		"fewer retained": {&clusterpb.LifecycleRule{Enabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 1}, []uint64{3, 2, 1}},
+		"newest version": {&clusterpb.LifecycleRule{Enabled: true, NoncurrentDays: 1, SizeGreaterThan: new(uint64(3))}, []uint64{4, 1}},
+	} {
+		evaluator := Evaluator{Rules: Rules{retainTwo, test.secondRule}, Now: now}
+		var expired []uint64
+		for number := uint64(5); number > 0; number-- {
+			rule, expiry := evaluator.EvaluateNext(&indexpb.ListedVersion{
+				Key: "a", IsLatest: number == 5, NoncurrentSinceMs: now.Add(-10 * Day).UnixMilli(),
+				Object: &indexpb.Object{VersionNumber: number, Size: number},
+			})
+			if rule == nil {
+				continue
+			}
+			if slices.ContainsFunc(expiry.RetainedVersionNumbers, func(retained uint64) bool { return slices.Contains(expired, retained) }) {
+				t.Errorf("%s: the expiry of version %d retains %v, but %v expire", name, number, expiry.RetainedVersionNumbers, expired)
+			}
+			expired = append(expired, number)
+		}
+		if !slices.Equal(expired, test.expected) {
+			t.Errorf("%s: versions %v expire, expected %v", name, expired, test.expected)
+		}
+	}
+}
