@@ -1,4 +1,4 @@
-# The list of lost uploads omits empty objects and lost completions
+# The list of lost uploads omits empty objects, and omitted lost completions
 
 ## Found
 
@@ -14,13 +14,15 @@ The list has the records to which no index row refers. An empty object has no re
 
 ## Fix
 
-Open. Neither request writes to a data drive before its change is logged, so a recovery cannot tell a lost empty object from none, nor a lost completion from an upload in progress.
-It could list all incomplete uploads as candidates, which was not attempted. `recover` and the runbook now state the omission, and refer to ListMultipartUploads.
+Partly fixed. Neither request writes to a data drive before its change is logged, so a recovery cannot tell a lost empty object from none, nor a lost completion from an upload in progress.
+`recover` therefore lists every incomplete upload that has parts as a candidate. Empty objects remain unlisted, as `recover` and the runbook state.
+
+The list also had both copies of a repacked record, which doubled the size. It now has one for each checksum seed and length.
 
 ## Test
 
-`TestRecoveryListsALostCompletion`, which is expected to fail.
+`TestRecoveryListsALostCompletion` and `TestRecoveryDoesNotListRepackedObjectsAsUnindexed`. `TestRecoveryListsALostEmptyObject` is expected to fail.
 
 ## Cost
 
-None.
+After the cluster serves again, `recover` lists the uploads of each bucket, and reads the parts of each upload.

@@ -119,10 +119,11 @@ func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Cli
 // recoveryReport is the output of `tristore admin recover --confirm`.
 type recoveryReport struct {
 	recovery.Report
-	UnindexedCount       int    `json:"unindexed_count"`
-	UnscannedExtentCount int    `json:"unscanned_extent_count"`
-	SalvagePath          string `json:"salvage_list,omitempty"`
-	unindexed            []*recovery.UnindexedObject
+	UnindexedCount        int    `json:"unindexed_count"`
+	IncompleteUploadCount int    `json:"incomplete_upload_count"`
+	UnscannedExtentCount  int    `json:"unscanned_extent_count"`
+	SalvagePath           string `json:"salvage_list,omitempty"`
+	unindexed             []*recovery.UnindexedObject
 }
 
 // describeUnfinishedRecovery adds the results so far to err, because a repeated recovery does not report them again.
@@ -155,9 +156,11 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
 		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.IndexPoint)
-		report.UnindexedCount = len(report.unindexed)
+		incomplete, listErr := client.ListIncompleteUploads(command.Context())
+		report.UnindexedCount, report.IncompleteUploadCount = len(report.unindexed), len(incomplete)
+		report.unindexed, err = append(report.unindexed, incomplete...), cmp.Or(err, listErr)
 	}
-	if report.UnindexedCount > 0 {
+	if len(report.unindexed) > 0 {
 		report.SalvagePath = cmp.Or(salvagePath, time.Now().UTC().Format("unindexed-20060102T150405Z.json"))
 		var list bytes.Buffer
 		err = errors.Join(err, writeJSON(&list, report.unindexed))
@@ -194,8 +197,11 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UnscannedExtentCount > 0 {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
+	if report.IncompleteUploadCount > 0 {
+		fmt.Fprintf(output, "%d multipart uploads are incomplete, and may have lost their completion. %s lists them with upload_id.\n", report.IncompleteUploadCount, report.SalvagePath)
+	}
 	if !report.IndexPoint.IsZero() {
-		fmt.Fprintln(output, "Lost empty objects and lost completions of multipart uploads are not listed. ListMultipartUploads shows those uploads as incomplete.")
+		fmt.Fprintln(output, "Lost empty objects are not listed.")
 	}
 	printRecoveryWarnings(output, report.Report)
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")

@@ -32,11 +32,13 @@ const (
 // referenceTimeout bounds the index reads for the records of one extent.
 const referenceTimeout = 2 * time.Minute
 
-// UnindexedObject is the stored records of one upload to which no index row refers.
+// UnindexedObject is the stored records of one upload to which no index row refers, or an incomplete multipart upload.
 type UnindexedObject struct {
 	// Bucket is a name, or the ID of a bucket whose creation was lost.
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
+	// UploadID is set for an incomplete multipart upload, whose Records are omitted.
+	UploadID string `json:"upload_id,omitempty"`
 	// Records are in the order of their extents, which need not be that of their bytes.
 	Records []*clusterpb.Locator `json:"records"`
 	Bytes   uint64               `json:"bytes"`
@@ -157,7 +159,18 @@ func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.Reco
 
 func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*UnindexedObject {
 	objects := map[format.Owner]*UnindexedObject{}
+	// The repacker's copy of a record keeps its random checksum seed.
+	type recordIdentity struct {
+		owner        format.Owner
+		seed, length uint32
+	}
+	isListed := map[recordIdentity]bool{}
 	for _, entry := range entries {
+		identity := recordIdentity{entry.Owner, entry.Locator.ChecksumSeed, entry.Locator.Length}
+		if isListed[identity] {
+			continue
+		}
+		isListed[identity] = true
 		if objects[entry.Owner] == nil {
 			objects[entry.Owner] = &UnindexedObject{Bucket: formatBucket(clusterMap, entry.BucketID), Key: entry.Key}
 		}

@@ -343,6 +343,9 @@ func TestRecoveryDoesNotListRepackedObjectsAsUnindexed(t *testing.T) {
 		if err != nil || len(unindexed) != 1 || unindexed[0].Key != deleted[0] {
 			t.Fatalf("listed %d objects with error %v, expected only %v", len(unindexed), err, deleted)
 		}
+		if records := unindexed[0].Records; len(records) != 1 || unindexed[0].Bytes != uint64(records[0].Length) {
+			t.Errorf("listed %d bytes in the records %v, expected one copy", unindexed[0].Bytes, records)
+		}
 	})
 }
 
