@@ -32,6 +32,7 @@ Each ran once on the in-process cluster.
 | A seal that ends before a lost tail hides its objects. | Eleven drives of an open extent were destroyed, and the twelfth lacked the last stripe. The seal omitted that stripe, repair marked the extent, and `damaged` listed the object. Drives that lack an acknowledged stripe are too few to decode an earlier one, so repair always marks it. |
 | A drain of two sites' slots of an unused open extent raises `STRIPES_UNDECODABLE`. | After eight moves in one group and a restart of all nodes, no extent was marked. A move waits until its group has no open extent. |
 | An extent's fence fails on a completely full drive. | With `ENOSPC` for the superblock of one drive, the extent was sealed. With it on all drives, the seal waited until space returned, and the objects stayed readable. |
+| A repeated completion gets `NoSuchUpload` although its version exists. | It does once the key has a newer version, also on real processes. No data is affected and the manual promised no other answer; it now lists this [difference](../docs/s3-compatibility.md#differences-from-amazon-s3). |
 
 ## Leads
 
@@ -50,3 +51,4 @@ These were seen once or only read, and have no test.
 - A full cluster with a site down, and its upgrade, were not tested.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
 - The retention logs nothing when it records a fork.
+- The list of lost uploads can count the bytes of an overwritten object twice if the repacker has merged its records.
