@@ -121,6 +121,7 @@ type recoveryReport struct {
 	recovery.Report
 	UnindexedCount        int    `json:"unindexed_count"`
 	IncompleteUploadCount int    `json:"incomplete_upload_count"`
+	UploadListingError    string `json:"upload_listing_error,omitempty"`
 	UnscannedExtentCount  int    `json:"unscanned_extent_count"`
 	SalvagePath           string `json:"salvage_list,omitempty"`
 	unindexed             []*recovery.UnindexedObject
@@ -158,7 +159,10 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.IndexPoint)
 		incomplete, listErr := client.ListIncompleteUploads(command.Context())
 		report.UnindexedCount, report.IncompleteUploadCount = len(report.unindexed), len(incomplete)
-		report.unindexed, err = append(report.unindexed, incomplete...), cmp.Or(err, listErr)
+		report.unindexed = append(report.unindexed, incomplete...)
+		if listErr != nil { // Like an unscanned extent, it does not fail the finished recovery.
+			report.UploadListingError = listErr.Error()
+		}
 	}
 	if len(report.unindexed) > 0 {
 		report.SalvagePath = cmp.Or(salvagePath, time.Now().UTC().Format("unindexed-20060102T150405Z.json"))
@@ -199,6 +203,9 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	}
 	if report.IncompleteUploadCount > 0 {
 		fmt.Fprintf(output, "%d multipart uploads are incomplete, and may have lost their completion. %s lists them with upload_id.\n", report.IncompleteUploadCount, report.SalvagePath)
+	}
+	if report.UploadListingError != "" {
+		fmt.Fprintf(output, "Some incomplete uploads may not be listed; use ListMultipartUploads. The cause: %s\n", report.UploadListingError)
 	}
 	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(output, "Lost empty objects are not listed.")
