@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/url"
 	"slices"
@@ -50,7 +51,10 @@ func TestDeletedObjectIsRestored(t *testing.T) {
 	c.send("DELETE", "key", "versionId="+marker, nil).expectStatus(204).expectHeader("x-amz-delete-marker", "true")
 	c.expectContent("key", "second")
 	c.send("DELETE", "key", "versionId="+first, nil, "If-Match", c.get("key").header.Get("ETag")).expectError(412, "PreconditionFailed")
-	c.send("PUT", "key", "", nil, "x-amz-copy-source", c.bucket+"/key?versionId="+first).expectHeader("x-amz-copy-source-version-id", first)
+	copied := c.send("PUT", "key", "", nil, "x-amz-copy-source", c.bucket+"/key?versionId="+first).expectStatus(200)
+	if !bytes.Contains(copied.expectHeader("x-amz-copy-source-version-id", first).body, []byte("<CopyObjectResult")) {
+		t.Fatalf("the copy gave %q, expected a CopyObjectResult", copied.body)
+	}
 	c.expectContent("key", "first")
 }
 
