@@ -17,9 +17,11 @@ A measurement ends at the seal, and the sweep of stray files ignored lengths. A 
 
 The sweep lists the group under `stray_files` while a file is longer than its final seal. The scrubber still verifies and trims it. A trim that removes written blocks is synced.
 
+The first version also counted the files of empty extents, which nothing trims. A model that tested it found that each later pause of a node then delayed an erasure by a quarantine.
+
 ## Test
 
-`TestErasureCoversBlocksBeyondASeal`
+`TestOnlyFilesThatWillBeTrimmedCountAsUntrimmed`, `TestErasureCoversBlocksBeyondASeal`
 
 ## Cost
 

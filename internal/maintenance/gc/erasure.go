@@ -75,8 +75,9 @@ func (s *sweeper) measureDueExtents(ctx context.Context, rows []*clusterpb.Exten
 
 // countUntrimmedFiles counts the blockCounts that exceed the final seal of row. No measurement covers those blocks, which
 // remain until the scrubber trims them. An extent that was never measured is still dated by its allocation.
+// An empty extent is never trimmed, and its own report lasts until its files are deleted.
 func countUntrimmedFiles(row *clusterpb.Extent, blockCounts []uint32, collectableEpoch uint64) (fileCount int) {
-	if row.State == clusterpb.Extent_OPEN || row.HasProvisionalSeal || row.Epoch > collectableEpoch || cluster.IsRecoveryExtent(row.Id) {
+	if row.BlockCount == 0 || row.State == clusterpb.Extent_OPEN || row.HasProvisionalSeal || row.Epoch > collectableEpoch || cluster.IsRecoveryExtent(row.Id) {
 		return 0
 	}
 	for _, blockCount := range blockCounts {
