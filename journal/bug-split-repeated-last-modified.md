@@ -15,13 +15,15 @@ A split, a start and a snapshot reset the measured age of the time floor.
 ## Fix
 
 The ranges of a split inherit the age. After a start or a snapshot, the first confirmation advances an unchanged floor.
+A replica's first confirmation also advances a floor that is ahead: a model that tested the fix found that the replay after a crash made an old floor look new.
+If the time reaches the floor in that very second, the date still repeats.
 
 The first version advanced a floor of unknown age only if it was ahead of the confirmation's time. Once the time had reached the floor, overwrites that were seconds apart still had one date.
 Advancing it after every split was rejected without a measurement: with right clocks, a hot range would date writes in the future.
 
 ## Test
 
-`TestSplitKeepsTheAgeOfTheFloor`, `TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp`, `TestModificationTimeDecreasesOnlyAfterCorrection`
+`TestSplitKeepsTheAgeOfTheFloor`, `TestFirstConfirmationOfAReplicaAdvancesAFloorThatIsAhead`, `TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp`, `TestModificationTimeDecreasesOnlyAfterCorrection`
 
 ## Cost
 

@@ -75,6 +75,15 @@ func TestOverwritesAdvanceAFloorThatIsAheadUntilTheTimeCatchesUp(t *testing.T) {
 	})
 }
 
+// A replica that replays or catches up applies a change of the floor long after its commit, like the first write here.
+func TestFirstConfirmationOfAReplicaAdvancesAFloorThatIsAhead(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.expectStoredTime("key", epoch, 50_000, 50_000)
+		f.expectStoredTime("key", epoch, 10_000, 51_000)
+		f.expectStoredTime("key", epoch, 10_000, 51_000)
+	})
+}
+
 func TestSplitKeepsTheAgeOfTheFloor(t *testing.T) {
 	for name, c := range map[string]struct {
 		age                    time.Duration

@@ -28,7 +28,7 @@ func (s *Store) readConfirmedRow(ctx context.Context, address Address, row *inde
 		if err != nil || timeErr != nil || !next.HasProvisionalTime {
 			return next, err
 		}
-		isReadWithinItsSecond = isReadWithinItsSecond || now.Unix() <= row.ModifiedMs/1000
+		isReadWithinItsSecond = isReadWithinItsSecond || now.Unix() == row.ModifiedMs/1000
 		switch {
 		case next.IsSameWrite(row):
 			finalMs, err := s.confirmTime(ctx, address, next, now)

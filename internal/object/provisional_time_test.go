@@ -67,6 +67,50 @@ func TestReadsOfAHotKeyReturnFinalTimes(t *testing.T) {
 	})
 }
 
+func TestReadsOfAHotKeyRepeatNoDateWhileTheFloorIsAhead(t *testing.T) {
+	overwriteBelowFloor(t, 30*time.Second)
+}
+
+func TestReadsOfAHotKeyRepeatNoDateWhenTheTimeReachesTheFloor(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `has the final date of the first object`, IsIntermittent: true})
+	overwriteBelowFloor(t, 3*time.Second)
+}
+
+// overwriteBelowFloor writes an object whose date is lead ahead, as before a step back, and replaces it often 3 s later.
+func overwriteBelowFloor(t *testing.T, lead time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.New(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, SiteRTT: 40 * time.Millisecond, Log: io.Discard})
+		putObject := func(ctx context.Context, size uint64, modified time.Time) {
+			node, row := cluster.Node(0), &indexpb.Object{VersionId: size, Size: size, ModifiedMs: modified.UnixMilli()}
+			_, _ = node.Index.Put(ctx, index.Key{BucketID: cluster.BucketID, Name: "key"}, node.Control.Map().Header.Epoch, row, index.Conditions{})
+		}
+		startTime := time.Now().Truncate(time.Second).Add(time.Second)
+		firstDate := startTime.Add(lead)
+		putObject(t.Context(), 1, firstDate)
+		time.Sleep(time.Until(startTime.Add(3100 * time.Millisecond)))
+		var clients sync.WaitGroup
+		for size := range uint64(30) {
+			clients.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond) // It ends before the confirmation is sent.
+				defer cancel()
+				putObject(ctx, 2+size, time.Now())
+			})
+			for nodeIndex := range cluster.Config.Nodes {
+				clients.Go(func() {
+					current, err := cluster.Node(nodeIndex).Store.Get(t.Context(), object.Address{BucketID: cluster.BucketID, Key: "key"})
+					if err != nil {
+						t.Error(err)
+					} else if current.Size > 1 && !current.HasProvisionalTime && current.Modified.Unix() == firstDate.Unix() {
+						t.Errorf("object %d has the final date of the first object", current.Size)
+					}
+				})
+			}
+			time.Sleep(15 * time.Millisecond)
+		}
+		clients.Wait()
+	})
+}
+
 func TestReadWhoseConfirmationFailsReturnsTheFinalTime(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the Last-Modified of one object changed by 1s`})
 	synctest.Test(t, func(t *testing.T) {

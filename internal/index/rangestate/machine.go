@@ -29,8 +29,9 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
-	// observedFloor is the only field that other goroutines read.
+	// observedFloor and hasConfirmed are the only fields that other goroutines use.
 	observedFloor atomic.Pointer[floorObservation]
+	hasConfirmed  atomic.Bool
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte

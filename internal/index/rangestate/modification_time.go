@@ -82,6 +82,7 @@ func (m *Machine) publishTimeFloor() {
 func (h hostedMachine) InheritFrom(parent replication.StateMachine) {
 	if hosted, isHosted := parent.(hostedMachine); isHosted && hosted.machine != nil {
 		h.machine.observedFloor.Store(hosted.machine.observedFloor.Load())
+		h.machine.hasConfirmed.Store(hosted.machine.hasConfirmed.Load())
 	}
 }
 
@@ -95,7 +96,9 @@ func ComputeMinConfirmationMs(stateMachine replication.StateMachine, timeMs int6
 		return 0
 	}
 	floor := hosted.machine.observedFloor.Load()
-	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded
+	// Before its first confirmation, this replica may have replayed the floor, or received it late.
+	isFirst := !hosted.machine.hasConfirmed.Swap(true)
+	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded || isFirst && floor.timeMs > timeMs
 	if !isDue || isCorrection(floor.timeMs, floor.epoch, time.UnixMilli(timeMs).Truncate(time.Second).UnixMilli(), epoch) {
 		return 0
 	}
