@@ -220,15 +220,12 @@ func (h *history) judgeForks() forkVerdict {
 		return h.judgeForksWithout(idle)
 	}
 	v := h.orderLeaderships(h.leaderships)
-	idleStartMs := h.findIdleForkStartMs(v)
-	if idleStartMs != 0 {
+	if idle := h.selectIdleLeaderships(v); len(idle) > 0 {
 		active := maps.Clone(h.leaderships)
-		maps.DeleteFunc(active, func(_ leadershipKey, r *leadershipRecord) bool { return r.minStartMs >= idleStartMs })
+		maps.DeleteFunc(active, func(key leadershipKey, _ *leadershipRecord) bool { return idle[key] != nil })
 		v = h.orderLeaderships(active)
-		for key, r := range h.leaderships {
-			if active[key] == nil {
-				v.addTruncation(r, r)
-			}
+		for _, r := range idle {
+			v.addTruncation(r, r)
 		}
 		v.isAmbiguous = true
 	}

@@ -30,13 +30,19 @@ func (h *history) listRecoveredIdleLeaderships() leadershipTable {
 			bases:       []*recoverypb.Base{{Span: &backuppb.KeySpan{}, ForkVersion: h.forkVersion}},
 			leaderships: table, lastChangeMs: h.lastChangeMsByIncarnation[incarnation],
 		}
-		v := recovered.orderLeaderships(table)
-		idleStartMs := recovered.findIdleForkStartMs(v)
-		for key, r := range table {
-			for _, t := range v.truncations { // Ranges without a fork keep their links, which can show a gap.
-				if idleStartMs != 0 && r.minStartMs >= idleStartMs && r.Span.Overlaps(t.discarded.Span) {
-					idle[key] = r
-				}
+		maps.Copy(idle, recovered.selectIdleLeaderships(recovered.orderLeaderships(table)))
+	}
+	return idle
+}
+
+// selectIdleLeaderships returns those from findIdleForkStartMs on that have keys of a fork. In a range without one,
+// a leader of that time may be the only one that has logged the changes of its crashed predecessor.
+func (h *history) selectIdleLeaderships(v forkVerdict) leadershipTable {
+	idle, idleStartMs := leadershipTable{}, h.findIdleForkStartMs(v)
+	for key, r := range h.leaderships {
+		for _, t := range v.truncations {
+			if idleStartMs != 0 && r.minStartMs >= idleStartMs && r.Span.Overlaps(t.discarded.Span) {
+				idle[key] = r
 			}
 		}
 	}

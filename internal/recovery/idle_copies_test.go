@@ -9,7 +9,7 @@ import (
 )
 
 // A leader that is elected after the start of idle copies logs the pending batches of its predecessor.
-func TestUndeleteKeepsPendingBatchesThatIdleLeadersHaveLogged(t *testing.T) {
+func TestPendingBatchesThatIdleLeadersHaveLoggedAreKept(t *testing.T) {
 	forked, unforked := &backuppb.KeySpan{End: []byte("m")}, &backuppb.KeySpan{Start: []byte("m")}
 	table := leadershipTable{}
 	addLink := func(id uint64, span *backuppb.KeySpan, generation, previous, first, last uint64) *backuppb.Link {
@@ -21,6 +21,10 @@ func TestUndeleteKeepsPendingBatchesThatIdleLeadersHaveLogged(t *testing.T) {
 	}
 	addLink(1, forked, 1, 9, 10, 20)
 	restored, restarted := addLink(3, forked, 1, 5, 10, 10), addLink(4, unforked, 1, 5, 10, 10)
+	beforeRecovery := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: 2}).judgeForks()
+	if !beforeRecovery.isDiscarded(restored, restored.Last) || beforeRecovery.isDiscarded(restarted, restarted.Last) {
+		t.Errorf("recover has the truncations %v, expected only that of the restored leader", beforeRecovery.truncations)
+	}
 	recovered := &replication.Descriptor{}
 	replication.AssignIncarnation(recovered, 1)
 	addLink(5, forked, recovered.Generation, 0, 1, 1)
