@@ -15,7 +15,7 @@ That test did not check the status of its copy, so the cause of that one failure
 
 ## Fix
 
-The client repeats a request only after `range_overloaded`, for at most 100 attempts. The test checks the result of its copy. `test/overload` and `test/faults` check when the cluster may refuse.
+The client repeats only writes, and only after `range_overloaded`, for at most 100 attempts. The test checks the result of its copy. `test/overload` and `test/faults` check when the cluster may refuse.
 
 ## Test
 

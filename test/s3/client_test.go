@@ -115,13 +115,14 @@ func (c client) send(method, key, query string, body []byte, headers ...string) 
 	return c.execute(c.sign(c.newRequest(method, key, query, body, headers...), computeSHA256(body)))
 }
 
-// execute may be called from any goroutine: it reports a transport error as status 0. Like an SDK, it repeats a request
+// execute may be called from any goroutine: it reports a transport error as status 0. Like an SDK, it repeats a write
 // that an overloaded range has refused without effect, because that depends on the load of the machine.
 func (c client) execute(request *http.Request) response {
 	const maxAttemptCount = 100
 	for attemptCount := 1; ; attemptCount++ {
 		result := c.executeOnce(request)
-		if result.status != http.StatusServiceUnavailable || !bytes.Contains(result.body, []byte("(range_overloaded)")) || attemptCount == maxAttemptCount {
+		isOverloaded := result.status == http.StatusServiceUnavailable && bytes.Contains(result.body, []byte("(range_overloaded)"))
+		if !isOverloaded || request.Method == http.MethodGet || attemptCount == maxAttemptCount {
 			return result
 		}
 		time.Sleep(100 * time.Millisecond)
