@@ -16,9 +16,12 @@ The expiry of a rule with `NewerNoncurrentVersions` names the newer versions tha
 
 A version that the scan expires does not count as retained.
 
+One case remains open, which a model that tested this fix found. The removal of a version restarts the age of the one below it, so the range can refuse
+that one's expiry, and the scan has then not counted it for an older version. Counting it is the original bug. The next day's scan removes the older version.
+
 ## Test
 
-`TestNoExpiryRetainsAVersionThatTheSameScanExpires`
+`TestNoExpiryRetainsAVersionThatTheSameScanExpires`. `TestOverlappingRulesWithDifferentAgesLeaveNoDueVersion` is expected to fail.
 
 ## Cost
 
