@@ -16,6 +16,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Access keys within their limits stopped every node from starting](bug-access-keys-exceeded-map.md)
 - [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
 - [`tristore admin` sent its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
+- [The API tests failed when the machine was starved of CPU](bug-api-tests-failed-on-a-starved-machine.md)
 - [The audit was silent about extents that have a row but no files](bug-audit-silent-about-undecodable-extents.md)
 - [The periodic audit skipped the ranges of an unreachable cell](bug-audit-skipped-an-unreachable-cell.md)
 - [`tristore bench` ignored the wrong answers of its preload](bug-bench-ignored-wrong-answers-in-its-preload.md)
@@ -39,6 +40,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Collection was quadratic in one key's versions](bug-collection-is-quadratic-in-versions.md)
 - [A lifecycle configuration was refused, and then ran](bug-committed-configuration-was-reported-as-refused.md)
 - [A completed erasure becomes incomplete again](bug-completed-erasure-becomes-incomplete.md)
+- [A multipart upload was completed below the durability rule](bug-completion-ignored-lost-shards.md)
 - [A correct completion got InvalidPart](bug-completion-refuses-resent-part.md)
 - [Concurrent creations exceeded the limit of access keys](bug-concurrent-creations-exceeded-the-key-limit.md)
 - [A container formatted the mount point of an unmounted drive](bug-container-formatted-unmounted-drive.md)
@@ -67,15 +69,20 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An early release made a recovery deny its loss](bug-early-release-hides-loss.md)
 - [An empty cluster formed on the bare mount points of all drives](bug-empty-cluster-formed-on-bare-mount-points.md)
 - [An empty or malformed value was taken for an absent one](bug-empty-value-taken-for-absent.md)
+- [An erasure was complete while blocks beyond a seal held a deleted object](bug-erasure-left-blocks-beyond-a-seal.md)
 - [An erasure was complete while deleted keys remained in the change log](bug-erasure-misses-late-change-log.md)
 - [An erasure misses the rows of a bucket that control has lost](bug-erasure-misses-lost-bucket.md)
 - [An erasure was reported complete while a drive held the object](bug-erasure-misses-moved-file.md)
 - [An erasure missed the scratch database of an interrupted recovery](bug-erasure-misses-recovery-scratch.md)
 - [A replica served the rows of an exchanged table](bug-exchanged-table-was-served.md)
+- [Other gateways compute `x-amz-expiration` from the previous rules](bug-expiration-header-is-stale.md)
 - [A gateway without cluster time served an expired presigned URL](bug-expired-url-was-served-without-cluster-time.md)
 - [Expiry continued while deletions were suspended](bug-expiry-ignores-suspension.md)
 - [Repair listed all its extents under one timeout](bug-extent-listing-under-one-timeout.md)
+- [A failed store left its log extent open](bug-failed-store-left-its-log-open.md)
+- [A store that failed at the start of a snapshot was never reopened](bug-failed-store-never-closed.md)
 - [An I/O error during the first start after 0.1.0 occupied a core](bug-first-start-repeats-a-flush.md)
+- [`recover` guessed the served history from log positions](bug-fork-rules-guessed-from-positions.md)
 - [A form's second file and three digests were ignored](bug-form-values-ignored.md)
 - [After a short overload, a gateway kept refusing forms](bug-forms-stay-refused.md)
 - [A follower with a full index drive exhausted its reserve beside an idle spare](bug-full-index-follower-exhausts-reserve.md)
@@ -89,6 +96,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
 - [Health hid a stalled change log while control was unavailable](bug-health-hid-stalled-log-without-control.md)
+- [Health reports an outage for leaders behind a failed link](bug-health-misses-leaders-behind-a-failed-link.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
 - [One hung drive blocked the rollback check, and every PUT](bug-hung-drive-blocks-rollback-check.md)
 - [A hung drive hid all drives of its node from a recovery](bug-hung-drive-hid-its-node-from-recovery.md)
@@ -96,6 +104,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A hung index drive was never replaced](bug-hung-index-drive-keeps-its-votes.md)
 - [A drive whose reads hung kept its slots while PUTs continued](bug-hung-reads-never-failed-drive.md)
 - [A drive with hung writes blocked the rebuild of other drives](bug-hung-writes-block-repair.md)
+- [A recovery over idle copies discarded writes of a cell without a fork](bug-idle-copies-discarded-another-cell.md)
 - [One partly partitioned gateway stopped collection in the whole cluster](bug-idle-gateway-stops-collection.md)
 - [`init` overwrote the only `ca.key`](bug-init-replaced-authority-key.md)
 - [Health did not show the fence of an interrupted recovery](bug-interrupted-recovery-had-no-finding.md)
@@ -103,16 +112,19 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A large map never reaches a node on a slow link](bug-large-map-never-arrives-on-a-slow-link.md)
 - [Changes of large rows overflowed the buffer of the change log](bug-large-rows-overflowed-change-buffer.md)
 - [Large uploads on a narrow link fail a gateway's small requests](bug-large-uploads-fail-small-requests.md)
+- [A late append reported intact shard files as damaged](bug-late-append-reported-damage.md)
 - [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
 - [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
 - [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
 - [The log reported unrecoverable records although no object was lost](bug-log-reported-unreferenced-stripes-as-unrecoverable.md)
 - [A long copy was stored, but reported InternalError](bug-long-copy-stored-with-error.md)
+- [The list of lost uploads omits empty objects, and omitted lost completions](bug-lost-completions-are-not-listed.md)
 - [A diverged replica served for another period if its verdict was lost](bug-lost-consistency-verdict.md)
 - [An open extent that had lost all its drives was sealed as empty](bug-lost-open-extent-is-sealed-as-empty.md)
 - [A gateway whose registration was lost accepted a revoked key](bug-lost-registration-keeps-revoked-key.md)
 - [One undecodable stripe delayed the repair of its extent's other stripes](bug-lost-stripe-delayed-repair.md)
+- [One lost stripe ended the repair of a quarantined extent](bug-lost-stripe-ended-repair-of-quarantined-extent.md)
 - [Maintenance deferred the rebuild of a replaced drive](bug-maintenance-deferred-replaced-drive.md)
 - [Many dangling keys made every recovery fail](bug-many-dangling-keys-blocked-recovery.md)
 - [A minority with other replica IDs was never contradicted](bug-minority-was-never-contradicted.md)
@@ -132,6 +144,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [One DeleteObjects overflowed a small buffer of the change log](bug-one-deletion-request-overflowed-change-buffer.md)
 - [Only one gateway retried an incomplete bucket configuration](bug-one-gateway-retried-configuration.md)
 - [A recovery took one missing file for a deleted extent](bug-one-missing-file-counts-as-deletion.md)
+- [Overlapping rules left due versions for the next day](bug-overlapping-rules-skipped-versions.md)
 - [An overload did not end for a client with bursts](bug-overload-never-ended-for-bursts.md)
 - [Reads that overload the drives time out instead of getting `SlowDown`](bug-overloaded-reads-time-out.md)
 - [Partial copies filled the reserve of a full cluster](bug-partial-copies-fill-reserve.md)
@@ -145,6 +158,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Quarantined extents were not rebuilt](bug-quarantined-extent-is-not-rebuilt.md)
 - [Groups kept two slots in one rack after a rack had returned](bug-rack-spread-was-not-restored.md)
 - [Repair stayed stopped after its rate was raised](bug-raised-rate-is-ignored.md)
+- [A read of a hot key returned a provisional time](bug-read-of-a-hot-key-returned-a-provisional-time.md)
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
 - [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)
 - [Reads kept a range dated in the future after a correction](bug-reads-kept-the-time-floor-ahead.md)
@@ -167,6 +181,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A recovery took undecodable stripes for the end of the log](bug-recovery-skips-undecodable-log.md)
 - [A recovery undid an acknowledged revocation](bug-recovery-undoes-revocation.md)
 - [Refused change requests were not logged](bug-refused-change-not-logged.md)
+- [Behind HAProxy, a PUT with an oversized head failed the next one](bug-refused-head-failed-the-next-request.md)
+- [A refused recovery counted as an interrupted one](bug-refused-recovery-counted-as-interrupted.md)
 - [A refused recovery left the data drives fenced](bug-refused-recovery-leaves-drives-fenced.md)
 - [A refused upload from a slow client is reset](bug-refused-slow-upload-reset.md)
 - [A release or DeleteBucket could overtake the reconciliation of buckets](bug-release-preceded-bucket-reconciliation.md)
@@ -175,6 +191,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`remove` approved a node whose slot had one damaged block](bug-remove-ignored-marked-slot.md)
 - [A removed replica never retired if its peers had new stores](bug-removed-replica-never-retires.md)
 - [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
+- [The repacker relocated records into an output with recorded damage](bug-repacker-ignored-recorded-damage.md)
 - [The progress of a repair moved only when an extent completed](bug-repair-progress-counts-whole-extents.md)
 - [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)
 - [A repeated recovery printed a point after lost writes](bug-repeated-recovery-printed-late-point.md)
@@ -182,12 +199,15 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A test delivered a response from after its power loss](bug-response-after-simulated-power-loss.md)
 - [A restart soon after an accepted loss stopped the cluster](bug-restart-after-accepted-loss.md)
 - [A restart during an accepted loss made the recovery discard stores](bug-restart-during-accepted-loss.md)
+- [A restart with a new root key could leave the checkpoint under the previous one](bug-restart-kept-the-previous-root-key.md)
 - [A restart with clocks that were behind revived URLs and repeated Last-Modified](bug-restart-stepped-the-time-back.md)
 - [A restarted control leader accepted the steps of wall clocks](bug-restarted-leader-accepted-clock-step.md)
 - [In an outage of control, a restarted index store took all ranges and stopped their log](bug-restarted-store-took-all-ranges.md)
 - [A control group that was restored from copies deleted later objects](bug-restored-control-deletes-later-extents.md)
 - [A restored control group can issue a bucket ID twice](bug-restored-control-reissues-bucket-id.md)
 - [A restored site and one more voter proved each other](bug-restored-site-and-voter-proved-each-other.md)
+- [A restored version matched the date of its predecessor](bug-restored-version-had-its-predecessors-date.md)
+- [A restored version lowers the key's `Last-Modified`](bug-restored-version-lowers-last-modified.md)
 - [The retention stopped after a fork](bug-retention-stopped-after-a-fork.md)
 - [A start of a damaged store could deadlock on virtual time](bug-retry-delay-deadlocked-on-virtual-time.md)
 - [Repair waited two minutes after a final seal](bug-retry-delay-outlasted-the-final-seal.md)
@@ -196,6 +216,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
 - [A rollback in a provisionally sealed extent waited for the scrub](bug-rollback-in-provisional-seal.md)
 - [A recovery after a rotation of the root key lost all other access keys](bug-root-key-rotation-loses-access-keys.md)
+- [`audit` and `damaged` called readable objects unreadable while a link was down](bug-scans-failed-with-a-failed-link.md)
 - [A scope with `*` in its prefix was accepted](bug-scope-with-a-wildcard-matched-nothing.md)
 - [A key with scopes could remove versioning from an empty bucket](bug-scoped-key-removes-versioning.md)
 - [Scrubbing competed with urgent rebuilds](bug-scrub-competes-with-rebuilds.md)

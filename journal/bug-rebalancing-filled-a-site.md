@@ -27,8 +27,8 @@ otherwise never be balanced.
 
 `TestRebalancingLeavesSpaceForARebuild` and `TestRebuildAvoidsADriveThatIsFilledByFormerSlots` fail without the fix.
 
-The first reproduction passed in 3 of 3 runs. In two, a returned drive still reached 90 to 92% instead of about 81%,
-probably because a copy of 3 MiB ends before the drive's next report.
+The fix is partial. The first reproduction passed in 3 of 3 runs at first, and later failed in 3 of 3 at `08119d6` and in 3 of 7 at `0c03a35`. The returned drives are then about 82% full, like the others,
+and a slot of the failed drive can fit on no drive that its group may use. No further fix was attempted. `TestScript/rebalancing_fills_site` is expected to fail.
 
 ## Cost
 

@@ -22,6 +22,15 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected, and four more in a repetition after failed builds. [Seven needed better tests](bug-tests-missed-mutations.md). |
 | Four histories with faults and power loss, with the independent checker | `d3089a4` to `5da21ed` | No violation in 232,459 requests |
 | The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. Two more such upgrades, at `3149fc6`, had no gap and missed none. |
+| The brief's three failures, with two checkers that share no code with `tristore check` | `5b6ccbd` | No violation in 367,020 requests, at a few hundred per second on a saturated machine. [One completion](bug-completion-ignored-lost-shards.md) was accepted below the durability rule in a separate test. |
+| A rolling upgrade and a rollback from the 0.3.0 binary; data from the binaries of 0.1.0, 0.2.0 and 0.3.0; recovery points of 0.3.0 | `5b6ccbd` | No wrong answer in 103,676 requests. All 787 old entries matched, also after a recovery and without a site and a drive. |
+| The 21 scenarios of `-faults.full` | `5b6ccbd`, and `0c03a35` for the repetitions | 18 passed on a saturated machine. The two hot prefixes missed their rates there, with correct histories, and passed on the idle machine. One scenario put back copies instead of remounting, and passes with a rename. A later run of the undelete scenario timed out while syncs took seconds, and passed without the other load. |
+| Two random fault schedules, seeds 4001 and 4002 | `abfb5f0` | No violation in 905,529 operations |
+| 510 simulation schedules: 130 from seed 980000, 190 from 981000 and 190 from 982000 | `5b6ccbd`, `3149fc6`, `0c03a35` | 507 passed, and none lost data or answered wrongly. Seeds 980034 and 980054 showed [two](bug-restart-kept-the-previous-root-key.md) [bugs](bug-failed-store-never-closed.md), both fixed. Seed 982085 is among the leads. |
+| Two histories with faults and power loss, with the independent checker | `0c03a35` | No violation in 93,549 requests |
+| `scripts/run-long-tests upgrade`, and the 305 ceph/s3-tests in scope | `0c03a35` | All pass. |
+| The 77 first reproductions on real processes | `0c03a35` | 74 pass. Two are known issues: staggered crashes, and the space for a rebuild. One sets no boot clock, and is undecided. |
+| The README's commands on a fresh clone; its tests on 2 cores without root | `2465a03`; `abfb5f0` | They pass. The tests took 39 minutes, with downloads and builds. |
 
 ## Leads that were not bugs
 
@@ -52,3 +61,8 @@ These were seen once or only read, and have no test.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
 - The retention logs nothing when it records a fork.
 - The list of lost uploads can count the bytes of an overwritten object twice if the repacker has merged its records.
+- In simulation seed 982085, two quarantined extents with an undecodable stripe were not deleted within the 2 minutes that the test allows. By the timing, the search of the index was in its pause of four times its last duration. Six repetitions passed.
+- The repacker checks for suspended deletions and erasure requests before a call that can block for 30 s, so one batch of relocations might follow a stale check.
+- With a time floor that is ahead, a hidden version may keep its predecessor's date. A periodic purge with a stale map may not wait for the change log.
+- No test fails without the sync of a trim, or covers the paging of incomplete uploads in `recover`. The model of forks does not include idle copies.
+- `audit` counted three suspect extents after the loss of one. After an upgrade from 0.3.0, `undelete` missed seven keys and reported gaps; whether those cover the keys was not checked.

@@ -4,6 +4,7 @@ package knownissue_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,17 +24,24 @@ const (
 	exitUndecided = 2
 )
 
+var runsLongScripts = flag.Bool("long", false, "also run the scripts that take minutes, and need root")
+
 // scripts lists the files of testdata that check a bug on real processes. A fixed one has no Issue.
 var scripts = []struct {
-	name string
+	name   string
+	isLong bool
 	knownissue.Issue
 }{
 	{name: "bucket_configurations_exceed_memory"},
+	{name: "rebalancing_fills_site", isLong: true, Issue: knownissue.Issue{Symptom: `extents are not rebuilt`, IsIntermittent: true}},
 }
 
 func TestScript(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(script.name, func(t *testing.T) {
+			if script.isLong && !*runsLongScripts {
+				t.Skip("needs -long")
+			}
 			t.Parallel()
 			if script.Symptom != "" {
 				knownissue.ExpectFailure(t, script.Issue)
