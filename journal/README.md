@@ -136,6 +136,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [With the documented settings, nginx repeated writes](bug-nginx-repeats-writes.md)
 - [nginx withheld the early response of a long copy](bug-nginx-withheld-copy-keepalive.md)
 - [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
+- [A 304 ignored the `response-*` overrides](bug-not-modified-ignored-overrides.md)
 - [During an upgrade, a self-copy of the null version undid a deletion](bug-null-self-copy-undoes-deletion.md)
 - [Deleting the null version hid the current one](bug-null-version-deletion-hides-current.md)
 - [The admin command of 0.3.0 left a recovery unfinished](bug-old-admin-command-left-recovery-unfinished.md)

@@ -26,9 +26,12 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	current, hasResponded, err := r.getConditionally(r.store.Get)
-	if err != nil || hasResponded {
+	current, isNotModified, err := r.getConditionally(r.store.Get)
+	if err != nil {
 		return err
+	}
+	if isNotModified {
+		return r.writeNotModified(&current.Info)
 	}
 	size := min(len(current.Parts), page.limit) * partElementBytes
 	if err := r.reserveResponse(size); err != nil {

@@ -46,9 +46,13 @@ func (r *request) sendObject(overrides []object.Header) error {
 	if r.expectsWholeBody() {
 		get = r.store.GetForDownload
 	}
-	current, hasResponded, err := r.getConditionally(get)
-	if err != nil || hasResponded {
+	current, isNotModified, err := r.getConditionally(get)
+	if err != nil {
 		return err
+	}
+	if isNotModified {
+		r.setCachingHeaders(current.Metadata, overrides)
+		return r.writeNotModified(&current.Info)
 	}
 	response := &objectResponse{request: r, info: &current.Info, overrides: overrides}
 	if err := response.selectBytes(); err != nil {
@@ -70,26 +74,23 @@ func (r *request) expectsWholeBody() bool {
 		r.getHeader("Range") == "" && r.getHeader("If-None-Match") == "" && r.getHeader("If-Modified-Since") == ""
 }
 
-// getConditionally returns the object if the request's preconditions hold. hasResponded means that it sent a 304.
-func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, hasResponded bool, err error) {
+// getConditionally returns the object unless a precondition fails. isNotModified means that the response must be a 304.
+func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, isNotModified bool, err error) {
 	if current, err = get(r.ctx, r.address()); err != nil {
 		return nil, false, r.describeAbsentVersion(err)
 	}
-	switch r.conditions.evaluate(&current.Info) {
-	case http.StatusPreconditionFailed:
+	status := r.conditions.evaluate(&current.Info)
+	if status == http.StatusPreconditionFailed {
 		return nil, false, errPreconditionFailed
-	case http.StatusNotModified:
-		r.setETag(current.ETag)
-		r.setVersionHeader(&current.Info)
-		r.setLastModified(&current.Info)
-		for _, header := range current.Metadata.Headers {
-			if header.Name == "Cache-Control" || header.Name == "Expires" {
-				r.setHeader(header.Name, header.Value)
-			}
-		}
-		return nil, true, r.writeEmpty(http.StatusNotModified)
 	}
-	return current, false, nil
+	return current, status == http.StatusNotModified, nil
+}
+
+func (r *request) writeNotModified(info *object.Info) error {
+	r.setETag(info.ETag)
+	r.setVersionHeader(info)
+	r.setLastModified(info)
+	return r.writeEmpty(http.StatusNotModified)
 }
 
 func (r *request) setLastModified(info *object.Info) {

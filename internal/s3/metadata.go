@@ -97,6 +97,16 @@ func (r *request) parseHeaderOverrides() ([]object.Header, error) {
 	return overrides, nil
 }
 
+// setCachingHeaders gives a 304 the Cache-Control and Expires of setMetadataHeaders, because a cache
+// replaces its stored headers with them (RFC 9110, section 15.4.5).
+func (r *request) setCachingHeaders(metadata object.Metadata, overrides []object.Header) {
+	for _, header := range slices.Concat(metadata.Headers, overrides) {
+		if header.Name == "Cache-Control" || header.Name == "Expires" {
+			r.setHeader(header.Name, header.Value)
+		}
+	}
+}
+
 func (r *request) setMetadataHeaders(metadata object.Metadata, overrides []object.Header) {
 	r.setHeader("Content-Type", cmp.Or(metadata.ContentType, defaultContentType))
 	for _, headers := range [...][]object.Header{metadata.Headers, overrides} {
