@@ -83,6 +83,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A store that failed at the start of a snapshot was never reopened](bug-failed-store-never-closed.md)
 - [An I/O error during the first start after 0.1.0 occupied a core](bug-first-start-repeats-a-flush.md)
 - [`recover` guessed the served history from log positions](bug-fork-rules-guessed-from-positions.md)
+- [`${filename}` kept a Windows path](bug-form-kept-a-windows-path.md)
 - [A form's second file and three digests were ignored](bug-form-values-ignored.md)
 - [After a short overload, a gateway kept refusing forms](bug-forms-stay-refused.md)
 - [A follower with a full index drive exhausted its reserve beside an idle spare](bug-full-index-follower-exhausts-reserve.md)

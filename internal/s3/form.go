@@ -118,13 +118,25 @@ func (r *request) readForm() (fields map[string]string, file io.Reader, err erro
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			body.N = math.MaxInt64
-			return fields, &formFile{part: part, form: reader, body: body}, substituteFileName(fields, part.FileName())
+			return fields, &formFile{part: part, form: reader, body: body}, substituteFileName(fields, parseFileName(part))
 		}
 		if _, isRepeated := fields[name]; isRepeated {
 			return nil, nil, errInvalidArgument.withMessage("The form has the field %.64q twice.", name)
 		}
 		fields[name] = string(value)
 	}
+}
+
+// pathSeparators turns the backslashes in a Content-Disposition into slashes, except those that escape a quotation mark.
+// Browsers escape no backslash, so mime.ParseMediaType would drop the one in C:\photos\(1).jpg.
+var pathSeparators = strings.NewReplacer(`\\`, "/", `\"`, `\"`, `\`, "/")
+
+// parseFileName returns the text after the last slash or backslash in the filename parameter of part, as Amazon S3 does.
+func parseFileName(part *multipart.Part) string {
+	// The caller has read the name parameter, so the header is valid.
+	_, parameters, _ := mime.ParseMediaType(pathSeparators.Replace(part.Header.Get("Content-Disposition")))
+	path := parameters["filename"]
+	return path[strings.LastIndexAny(path, `/\`)+1:]
 }
 
 // substituteFileName expands ${filename} in every field, within the limit of the unexpanded fields.
