@@ -287,6 +287,7 @@ The README lists those that are still [open](../README.md#known-issues).
 
 - [Admission under overload](admission.md)
 - [Baseline](baseline.md)
+- [Raising the baseline to cluster version 5](baseline-5.md)
 - [Pacing large objects](bulk-pacing.md)
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)
 - [Cluster identity](cluster-identity.md)

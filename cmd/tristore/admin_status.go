@@ -66,9 +66,7 @@ func printStatus(output io.Writer, report statusReport) {
 	fields.addField("Version", "%s", describeClusterVersion(report.Version))
 	if report.Control.Reachable {
 		fields.addField("Redundancy", "%s", describeMargins(redundancy))
-		if report.Recovery.Enabled {
-			fields.addField("Recovery", "the last verified recovery point is %.0f s old", report.Recovery.PointAgeSeconds)
-		}
+		fields.addField("Recovery", "the last verified recovery point is %.0f s old", report.Recovery.PointAgeSeconds)
 		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 		fields.addField("Control", "%s, leader %s", formatVoters(report.Control.VotersUp), report.Control.Leader)
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))

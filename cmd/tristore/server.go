@@ -117,6 +117,9 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	configureHeap(self.MemoryLimit)
 	interrupted, stopInterrupts := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT)
 	defer stopInterrupts()
+	if err := node.CheckRunningRelease(ctx, cluster, self, environment); err != nil {
+		return err
+	}
 	running, err := waitForStart(ctx, func() (*node.Node, error) { return node.Start(cluster, self, environment) })
 	if err != nil {
 		return err

@@ -2,10 +2,8 @@ package admin
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -19,10 +17,7 @@ func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32) (int, 
 	return int(response.GetConfirmedReplicaCount()), err
 }
 
-func (s *Service) attestStores(_ context.Context, request *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
-	if request.AcceptDataLoss { // The command of an earlier release would start no incarnation.
-		return nil, fmt.Errorf("--accept-data-loss needs the command of release %s", release.Name)
-	}
+func (s *Service) attestStores(_ context.Context, _ *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
 	confirmedCount, err := s.AttestStores()
 	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "error", err)
 	return &adminpb.AttestResponse{ConfirmedReplicaCount: uint32(confirmedCount)}, err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -34,9 +32,6 @@ func (s *Service) reportUsage(ctx context.Context, _ *rpc.Empty) (*indexpb.Usage
 
 func (s *Service) listBuckets(ctx context.Context, _ adminapi.Empty) (adminapi.BucketList, error) {
 	m := s.Control.Map()
-	if !m.Supports(release.UsageReports) {
-		return adminapi.BucketList{}, fmt.Errorf("%w: bucket usage needs cluster version %d, and the cluster has %d", errRefused, release.UsageReports, m.ClusterVersion())
-	}
 	stores := m.ListNodesInService((*clusterpb.Roles).GetIndex)
 	var ranges []*indexpb.RangeUsage
 	for _, result := range callNodes(ctx, stores, func(ctx context.Context, nodeID uint32) (*indexpb.UsageReport, error) {

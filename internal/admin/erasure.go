@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -18,9 +17,9 @@ import (
 // commitIndexRoundCount bounds the requests of ReadCommitIndexes to each store.
 const commitIndexRoundCount = 3
 
-func checkErasureSupport(m *cluster.Map) error {
+func checkErasurePeriod(m *cluster.Map) error {
 	if !m.HasErasurePeriod() {
-		return fmt.Errorf("%w: erasure needs cluster version %d, and the cluster is at %d", errRefused, release.ErasurePeriod, m.ClusterVersion())
+		return fmt.Errorf("%w: control has not yet set erasure_period", errRefused)
 	}
 	return nil
 }
@@ -30,7 +29,7 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 		return adminapi.Empty{}, err
 	}
 	return adminapi.Empty{}, s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		if err := checkErasureSupport(m); err != nil {
+		if err := checkErasurePeriod(m); err != nil {
 			return nil, err
 		}
 		header := m.Header.CloneVT()
@@ -48,7 +47,7 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 		return adminapi.Erasure{}, fmt.Errorf("read the nodes' erasure reports: %w", evidence.ControlErr)
 	}
 	erasure := health.NewSnapshot(evidence).DescribeErasure()
-	if err := checkErasureSupport(evidence.Map); err != nil || len(erasure.Remaining) > 0 {
+	if err := checkErasurePeriod(evidence.Map); err != nil || len(erasure.Remaining) > 0 {
 		return erasure, err
 	}
 	return erasure, s.recordCompletedErasure(ctx, evidence.Map)
@@ -58,7 +57,7 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 // Only a control node may change the header.
 func (s *Service) recordCompletedErasure(ctx context.Context, m *cluster.Map) error {
 	requestedMs := m.Header.ErasureRequestedMs
-	if m.Header.CompletedErasureMs == requestedMs || !m.Supports(release.Release040) || !m.Nodes[s.Transport.NodeID()].GetRoles().GetControl() {
+	if m.Header.CompletedErasureMs == requestedMs || !m.Nodes[s.Transport.NodeID()].GetRoles().GetControl() {
 		return nil
 	}
 	return s.Control.ModifyHeader(ctx, func(header *clusterpb.Header) {

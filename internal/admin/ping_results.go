@@ -19,10 +19,8 @@ func buildPingResults(nodes []*clusterpb.Node, drives map[uint64]*clusterpb.Driv
 		}
 	}
 	for _, drive := range drives {
-		// A binary of cluster version 3 examines no drive, so its heartbeats are the only evidence. If its
-		// drives did not count, the guards would refuse every step of a rolling upgrade.
 		if response, hasResponded := responses[drive.NodeId]; hasResponded {
-			pings.WorkingDrives[drive.Id] = !response.DrivesExamined || slices.Contains(response.WorkingDriveIds, drive.Id)
+			pings.WorkingDrives[drive.Id] = slices.Contains(response.WorkingDriveIds, drive.Id)
 		}
 	}
 	return pings

@@ -8,7 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
-func TestPingResultsCountTheDrivesOfThePreviousClusterVersion(t *testing.T) {
+func TestPingResultsCountOnlyWorkingDrives(t *testing.T) {
 	nodes := []*clusterpb.Node{{Id: 1}}
 	drives := map[uint64]*clusterpb.Drive{10: {Id: 10, NodeId: 1}, 20: {Id: 20, NodeId: 2}}
 	for _, testCase := range []struct {
@@ -19,7 +19,6 @@ func TestPingResultsCountTheDrivesOfThePreviousClusterVersion(t *testing.T) {
 	}{
 		{"a working drive", &adminpb.PingResponse{DrivesExamined: true, WorkingDriveIds: []uint64{10}}, nil, true},
 		{"a failed drive", &adminpb.PingResponse{DrivesExamined: true}, nil, false},
-		{"a binary of cluster version 3", &adminpb.PingResponse{}, nil, true},
 		{"an unreachable node", nil, context.DeadlineExceeded, false},
 	} {
 		pings := buildPingResults(nodes, drives, []nodeResult[*adminpb.PingResponse]{{response: testCase.response, err: testCase.err}})

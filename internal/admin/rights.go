@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/state"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // maxArchiveAttempts waits of the control leader outlast the move of its log to another placement group.
@@ -49,9 +48,7 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 		if err := state.CheckScopeBytes(m, change.AccessKeys); err != nil {
 			return nil, fmt.Errorf("%w: %w", errRefused, err)
 		}
-		if m.Supports(release.Release040) {
-			change.RequesterKeyId = keyID
-		}
+		change.RequesterKeyId = keyID
 		return change, nil
 	})
 }
@@ -59,7 +56,7 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 // confirmWithdrawal follows a change that withdraws rights, whose result is changeErr. It fails with control.ErrNotArchived
 // if a metadata recovery would return those rights. A repeated request, which changes nothing, is confirmed too.
 func (s *Service) confirmWithdrawal(ctx context.Context, changeErr error) error {
-	if changeErr != nil || !s.Control.Map().Supports(release.Release040) {
+	if changeErr != nil {
 		return changeErr
 	}
 	err := s.Control.ConfirmArchive(ctx)

@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/release"
 )
 
 func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.Settings, error) {
@@ -29,16 +28,6 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		}
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
-		}
-		changesRepacking := header.Settings.RepackAgeMs != m.Settings().RepackAgeMs || header.Settings.RepackGroupWidth != m.Settings().RepackGroupWidth
-		if changesRepacking && !m.Supports(release.Repacking) {
-			return nil, fmt.Errorf("%w: the repack settings need cluster version %d, and the cluster is at %d", errInvalid, release.Repacking, m.ClusterVersion())
-		}
-		if header.Settings.CheckpointPeriodMs != m.Settings().CheckpointPeriodMs && !m.Supports(release.MetadataRecovery) {
-			return nil, fmt.Errorf("%w: checkpoint_period needs cluster version %d, and the cluster is at %d", errInvalid, release.MetadataRecovery, m.ClusterVersion())
-		}
-		if header.Settings.ErasurePeriodMs != m.Settings().ErasurePeriodMs && !m.Supports(release.ErasurePeriod) {
-			return nil, fmt.Errorf("%w: erasure_period needs cluster version %d, and the cluster is at %d", errInvalid, release.ErasurePeriod, m.ClusterVersion())
 		}
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})

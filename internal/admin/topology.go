@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // maxMaintenance bounds the time for which repair can be deferred by one request.
@@ -148,9 +147,7 @@ func markRemoved(current *health.Snapshot, removed health.Targets, acceptDataLos
 	for _, node := range removed.Nodes {
 		node.State = clusterpb.Node_REMOVED
 		cluster.WithdrawCertificate(node, cluster.GetLastCertificateID(node))
-		if current.Supports(release.Release040) {
-			node.CertificateFloorMs = max(node.CertificateFloorMs, current.Now.UnixMilli())
-		}
+		node.CertificateFloorMs = max(node.CertificateFloorMs, current.Now.UnixMilli())
 		node.MaintenanceUntilMs = 0
 	}
 	for _, entity := range removed.Drives {

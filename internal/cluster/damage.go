@@ -11,7 +11,7 @@ import (
 // AddDamageReports notes, for the next revision of row, that those of slots that are missing were found damaged.
 // A rebuild that is running may already have passed the damage.
 func (m *Map) AddDamageReports(row *clusterpb.Extent, slots erasure.SlotSet) {
-	if !m.Supports(release.Release040) || row.BlockCount == 0 {
+	if m.StoredVersion() < release.Release040 || row.BlockCount == 0 {
 		return
 	}
 	KeepDamageReports(row, row.MissingSlots().Subtract(slots))

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -24,9 +23,9 @@ const (
 // cluster times of two nodes, so every node dates the deletions that preceded the request before its start.
 const ErasureRequestDelay = 2 * time.Second
 
-// HasErasurePeriod reports whether the cluster version allows the setting erasure_period, and control has set it.
+// HasErasurePeriod reports whether control has set erasure_period, which the data of releases before 0.3.0 lacks at first.
 func (m *Map) HasErasurePeriod() bool {
-	return m.Supports(release.ErasurePeriod) && m.Settings().GetErasurePeriodMs() > 0
+	return m.Settings().GetErasurePeriodMs() > 0
 }
 
 // computeErasureDelayMs returns how long the files of an extent can remain after its erasure is due. The quarantine

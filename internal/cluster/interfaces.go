@@ -47,9 +47,8 @@ type AllocationRequest struct {
 	// NeedsHeadroom admits only groups whose drives stay far from full after an extent of OutputBytes object bytes.
 	NeedsHeadroom bool
 	OutputBytes   uint64
-	// Kind needs release.MetadataRecovery unless it is ObjectExtent.
-	Kind ExtentKind
-	// OldestDataMs, unless zero, bounds the extents' ErasedBeforeMs. It needs release.Release040.
+	Kind          ExtentKind
+	// OldestDataMs, unless zero, bounds the extents' ErasedBeforeMs.
 	OldestDataMs int64
 }
 
@@ -76,7 +75,7 @@ const (
 	// RepackableExtents are sealed and recoverable, have an epoch at or below the collectable epoch, and
 	// have a repack reason that is due.
 	RepackableExtents
-	// UrgentRepackableExtents are those of RepackableExtents whose reason satisfies IsUrgent. It needs release.Release040.
+	// UrgentRepackableExtents are those of RepackableExtents whose reason satisfies IsUrgent.
 	UrgentRepackableExtents
 )
 

@@ -3,7 +3,6 @@ package cluster
 import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // SelectSlots returns the slots of group whose drives satisfy isSelected.
@@ -36,16 +35,7 @@ func (m *Map) IsFencedApartFromRemoved(group *clusterpb.Group, fenced erasure.Sl
 // NeedsMapFence reports whether the online drives of group are too few for a fence that allows for a rollback, so that
 // the maps of their nodes must hold it too.
 func (m *Map) NeedsMapFence(group *clusterpb.Group) bool {
-	return m.Supports(release.Release040) && !erasure.IsGroupFenced(len(group.DriveIds), m.FindOnlineSlots(group))
-}
-
-// ListWriteGeometries returns the geometries that the cluster version allows for a new extent in a group
-// of width slots, in order of preference. The first uses all sites.
-func (m *Map) ListWriteGeometries(width int) []erasure.Geometry {
-	if m.Supports(release.LocalParity) {
-		return erasure.GroupGeometries(width)
-	}
-	return erasure.ReedSolomonGeometries(width)
+	return !erasure.IsGroupFenced(len(group.DriveIds), m.FindOnlineSlots(group))
 }
 
 // FindUnavailableSites reports, for each site, whether more than half of its nodes are down.

@@ -15,7 +15,7 @@ func FindVerifiedMs(row *clusterpb.Extent) int64 {
 
 // IsScrubbable reports whether the scrubber verifies the extent of row.
 func (m *Map) IsScrubbable(row *clusterpb.Extent) bool {
-	if m.Supports(release.Release040) {
+	if m.StoredVersion() >= release.Release040 {
 		return IsCopiedByMoves(row)
 	}
 	return IsSealedData(row) && !row.HasProvisionalSeal

@@ -17,7 +17,7 @@ type Seal struct {
 	// maintain the first BlockCount blocks meanwhile. Nothing is trimmed or collected.
 	IsProvisional bool
 	// MayBeLost marks a final seal of zero blocks whose extent may have had acknowledged stripes on lost drives. The row
-	// becomes unrecoverable, so that the index is searched or checkpoints replace it. It needs release.Release040.
+	// becomes unrecoverable, so that the index is searched or checkpoints replace it.
 	MayBeLost bool
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // DefaultSettings returns the settings of a new cluster.
@@ -33,17 +32,17 @@ func DefaultSettings() *clusterpb.Settings {
 	}
 }
 
-// ApplyVersionDefaults gives each unset setting that the cluster version supports its default.
+// ApplyMissingDefaults gives each unset setting its default.
 // A cluster that an earlier release created lacks these settings.
-func ApplyVersionDefaults(settings *clusterpb.Settings, version release.Version) {
+func ApplyMissingDefaults(settings *clusterpb.Settings) {
 	defaults := DefaultSettings()
-	if version >= release.Repacking && settings.RepackAgeMs == 0 {
+	if settings.RepackAgeMs == 0 {
 		settings.RepackAgeMs = defaults.RepackAgeMs
 	}
-	if version >= release.MetadataRecovery && settings.CheckpointPeriodMs == 0 {
+	if settings.CheckpointPeriodMs == 0 {
 		settings.CheckpointPeriodMs = defaults.CheckpointPeriodMs
 	}
-	if version >= release.ErasurePeriod && settings.ErasurePeriodMs == 0 {
+	if settings.ErasurePeriodMs == 0 {
 		settings.ErasurePeriodMs = max(defaults.ErasurePeriodMs, ComputeMinErasurePeriodMs(settings))
 	}
 }

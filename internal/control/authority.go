@@ -45,7 +45,7 @@ func CheckMembership(m *cluster.Map, peer rpc.Identity) error {
 // computeCertificateFloorMs returns the earliest IssuedMs of a certificate that may replace the one of node. An undated
 // certificate is known to be newer only than one without roles.
 func computeCertificateFloorMs(m *cluster.Map, node *clusterpb.Node) int64 {
-	if node.GetCertificateId() > pki.RolelessCertificateID && m.Supports(release.Release040) {
+	if node.GetCertificateId() > pki.RolelessCertificateID {
 		return max(node.CertificateFloorMs, 1)
 	}
 	return node.GetCertificateFloorMs()

@@ -17,7 +17,7 @@ const (
 	ClassRepair
 	// ClassScrub is verification.
 	ClassScrub
-	// ClassRepack is repacking, compaction and re-encoding. It needs release.Repacking.
+	// ClassRepack is repacking, compaction and re-encoding.
 	ClassRepack
 
 	classCount

@@ -225,7 +225,7 @@ func (c *Client) FenceGroup(ctx context.Context, address Address, groupID uint32
 }
 
 // FenceGroupInMap is FenceGroup for a generation that control has committed. The node's map then enforces the
-// fence too, so it survives a rollback of the drive. It needs release.Release040.
+// fence too, so it survives a rollback of the drive.
 func (c *Client) FenceGroupInMap(ctx context.Context, address Address, groupID uint32, generation uint64) error {
 	request := &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID, Generation: generation, RequiresMap: true}
 	_, err := fenceGroupMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneData, request)

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -15,9 +13,9 @@ const deletedExtentRetention = time.Hour
 
 // DeleteFinally is Delete for an extent whose row is deleted. The drive then refuses the delayed writes of a rebuild,
 // which would create the file again after the sweep that proved its erasure.
-func (c *Client) DeleteFinally(ctx context.Context, clusterMap *cluster.Map, shard Shard) error {
+func (c *Client) DeleteFinally(ctx context.Context, shard Shard) error {
 	request := newShardRequest(ClassClient, shard, 0, 0)
-	request.IsExtentDeleted = clusterMap.Supports(release.Release040)
+	request.IsExtentDeleted = true
 	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, request)
 	return annotateError(shard, err)
 }

@@ -57,7 +57,7 @@ func (h *DriveHealth) SelectGeometry(clusterMap *cluster.Map, driveIDs []uint64)
 // SelectGeometryForSlots is DriveHealth.SelectGeometry for a group of width slots that the caller has assessed.
 func SelectGeometryForSlots(clusterMap *cluster.Map, width int, unavailable, full erasure.SlotSet) (best erasure.Geometry, bestPenalty int) {
 	bestPenalty = UnwritablePenalty
-	for _, geometry := range clusterMap.ListWriteGeometries(width) {
+	for _, geometry := range erasure.GroupGeometries(width) {
 		if penalty := ComputePenalty(geometry, unavailable); penalty < bestPenalty && HasSpace(geometry, full) {
 			best, bestPenalty = geometry, penalty
 		}

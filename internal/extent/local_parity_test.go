@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
@@ -16,25 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
-	"github.com/tristore/tristore/internal/release"
 )
-
-func (f *fixture) setClusterVersion(version release.Version) {
-	f.updateHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(version) })
-}
-
-func TestLocalParityWaitsForTheClusterVersion(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.setClusterVersion(release.Baseline)
-		before := f.writeSealedRecords(300_000)[0]
-		f.setClusterVersion(release.LocalParity)
-		after := f.writeSealedRecords(300_000)[0]
-		extenttest.RequireEqual(t, "geometry before the upgrade", getGeometry(before).String(), "6+6 Reed-Solomon")
-		extenttest.RequireEqual(t, "geometry after the upgrade", getGeometry(after).String(), "6+6")
-		f.Network.Isolate(append(f.listSiteNodes(1), f.Nodes[0].ID, f.Nodes[2].ID)...)
-		f.requireReadable(f.startReader(readerConfig{}), before, after)
-	})
-}
 
 func TestOutageCodeHasFewerDataShardsIfTwoSlotsOfASiteAreSkipped(t *testing.T) {
 	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
@@ -174,12 +155,8 @@ func (f *fixture) measureReads(reader *reader.Reader, records []storedRecord) (r
 }
 
 func TestReadAmplificationWithoutASite(t *testing.T) {
-	for _, test := range []struct {
-		version                 release.Version
-		width, recordsPerStripe int
-	}{{release.Baseline, 36, 1}, {release.Baseline, 36, 20}, {release.LocalParity, 36, 1}, {release.LocalParity, 36, 20}} {
+	for _, test := range []struct{ width, recordsPerStripe int }{{36, 1}, {36, 20}} {
 		runWithCluster(t, test.width, 1, func(t *testing.T, f *fixture) {
-			f.setClusterVersion(test.version)
 			writer, random := f.startWriter(writerConfig{}), rand.New(rand.NewPCG(1, 2))
 			var records []storedRecord
 			for len(records) < 300 {
@@ -199,22 +176,20 @@ func TestReadAmplificationWithoutASite(t *testing.T) {
 			requestCount, amplification := f.measureReads(reader, records)
 			t.Logf("%v, %d records at once: %.2f requests and %.2f bytes per byte; without a site %.2f and %.2f",
 				getGeometry(records[0]), test.recordsPerStripe, healthyCount, healthyAmplification, requestCount, amplification)
-			if test.version == release.LocalParity && amplification > 1.5 {
+			if amplification > 1.5 {
 				t.Errorf("%.2f bytes read per byte, expected at most 1.5", amplification)
 			}
-			if test.version == release.LocalParity {
-				f.markSlotsRebuilding(erasure.SlotSetOf(3))
-				_, rebuiltAmplification := f.measureReads(reader, records)
-				t.Logf("%.2f with a slot whose rebuild has passed this extent", rebuiltAmplification)
-				if rebuiltAmplification != amplification {
-					t.Errorf("expected %.2f", amplification)
-				}
-				extenttest.RequireNoError(t, f.Client.Delete(t.Context(), drive.LocateShard(f.Source.Map(), records[0].Locator.ExtentId, 3)))
-				_, absentAmplification := f.measureReads(reader, records)
-				t.Logf("%.2f before that", absentAmplification)
-				time.Sleep(time.Minute)
-				extenttest.RequireEqual(t, "reported shards", f.getCounter("tristore_extent_damaged_shards_total"), 0)
+			f.markSlotsRebuilding(erasure.SlotSetOf(3))
+			_, rebuiltAmplification := f.measureReads(reader, records)
+			t.Logf("%.2f with a slot whose rebuild has passed this extent", rebuiltAmplification)
+			if rebuiltAmplification != amplification {
+				t.Errorf("expected %.2f", amplification)
 			}
+			extenttest.RequireNoError(t, f.Client.Delete(t.Context(), drive.LocateShard(f.Source.Map(), records[0].Locator.ExtentId, 3)))
+			_, absentAmplification := f.measureReads(reader, records)
+			t.Logf("%.2f before that", absentAmplification)
+			time.Sleep(time.Minute)
+			extenttest.RequireEqual(t, "reported shards", f.getCounter("tristore_extent_damaged_shards_total"), 0)
 		})
 	}
 }

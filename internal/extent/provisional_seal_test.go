@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/seal"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // requireWaitingSeal returns the row that an undecided seal leaves.
@@ -64,15 +63,6 @@ func TestProvisionalSealIsReplacedWhenDrivesReturn(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestProvisionalSealNeedsItsClusterVersion(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.updateHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Baseline) })
-		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12))
-		f.Network.Isolate(f.listSiteNodes(1)...)
-		extenttest.RequireEqual(t, "has a provisional seal", f.requireWaitingSeal(extentID).HasProvisionalSeal, false)
-	})
 }
 
 // Site 2 was restored from a copy without the second stripe. The drives of site 1 are replaced while they are down.

@@ -21,7 +21,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // countDriveReads counts the read operations of each node from now on.
@@ -229,7 +228,6 @@ func TestSlowDriveIsHedged(t *testing.T) {
 
 func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.setClusterVersion(release.Baseline)
 		record := f.writeSealedRecords(100)[0]
 		reader := f.startReader(readerConfig{})
 		for _, node := range []int{0, 3} { // Both are in the reader's site, whose slots a hedge asks first.

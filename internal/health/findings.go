@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -193,7 +192,7 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 			}
 			if cluster.IsCopiedByMoves(class) || class.State == clusterpb.Extent_SEALED {
 				// The collector assesses an undecodable extent if the index refers to a record that it cannot move out.
-				awaitsSearch := class.RepackReason == clusterpb.RepackReason_UNASSESSED && s.Supports(release.Release040)
+				awaitsSearch := class.RepackReason == clusterpb.RepackReason_UNASSESSED
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable && !awaitsSearch
 				hasUnsearched = hasUnsearched || class.Unrecoverable && awaitsSearch
 			}

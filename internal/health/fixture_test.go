@@ -42,7 +42,7 @@ func newModel() *model {
 	}
 	m.Header.Sites = []*clusterpb.Site{{Name: "site1"}, {Name: "site2"}, {Name: "site3"}}
 	m.Header.IndexBootstrapped = true
-	m.Header.ClusterVersion = uint32(release.MetadataRecovery)
+	m.Header.ClusterVersion = uint32(release.SupportedVersions().Newest)
 	m.Nodes = map[uint32]*clusterpb.Node{}
 	m.Drives = map[uint64]*clusterpb.Drive{}
 	m.WorkingDrives = map[uint64]bool{}

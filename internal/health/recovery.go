@@ -7,7 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // getRecoveryLag covers the groups that node leads. One that is down for control can still lead, and answer a survey.
@@ -31,7 +30,7 @@ func (s *Survey) findLeaderlessRecoveryLag() (lag time.Duration) {
 }
 
 func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
-	status := adminapi.RecoveryStatus{Enabled: s.Supports(release.MetadataRecovery)}
+	status := adminapi.RecoveryStatus{Enabled: true}
 	status.PointAgeSeconds = max(s.IndexSurvey.findLeaderlessRecoveryLag(), s.ControlSurvey.findLeaderlessRecoveryLag()).Seconds()
 	for _, node := range s.Nodes {
 		status.PointAgeSeconds = max(status.PointAgeSeconds, s.getRecoveryLag(node).Seconds())
@@ -40,7 +39,6 @@ func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 }
 
 func (s *Snapshot) addRecoveryFindings(findings *findingList) {
-	findings.addIf(!s.Supports(release.MetadataRecovery), recoveryPointOld, "cluster version %d writes no recovery point", s.ClusterVersion())
 	findings.addIf(s.Header.HasUnreconciledBuckets, recoveryUnfinished, "the buckets are not reconciled")
 	for _, node := range s.listSortedNodes() {
 		findings.addIf(!node.Down && s.heartbeats[node.Id].GetHasRecoveryFence(), recoveryUnfinished, "%s: its drives are fenced", node.Name)

@@ -31,7 +31,7 @@ func (c *Client) ListBucketIDs(ctx context.Context) (bucketIDs []uint64, err err
 
 // ReconcileBucket gives all ranges of a bucket the same marker after a metadata recovery, in which each can have lost other
 // steps of DeleteBucket. If any range has the deletion, it deletes the bucket again, unless the recovery
-// has brought objects back. It needs release.Release040.
+// has brought objects back.
 func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists bool, err error) {
 	span := indexkey.BucketSpan(bucketID)
 	var mutex sync.Mutex
@@ -63,7 +63,7 @@ func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists b
 	return false, err
 }
 
-// ReadVersioning returns the latest versioning state that any range of a bucket enforces. It needs release.Release040.
+// ReadVersioning returns the latest versioning state that any range of a bucket enforces.
 func (c *Client) ReadVersioning(ctx context.Context, bucketID uint64) (clusterpb.Versioning, error) {
 	var mutex sync.Mutex
 	var latest *indexpb.BucketConfiguration

@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -95,13 +94,8 @@ func (c *Client) CancelBucketDeletion(ctx context.Context, bucketID uint64) erro
 }
 
 func (c *Client) hasKeys(ctx context.Context, bucketID uint64) (bool, error) {
-	query := ListQuery{BucketID: bucketID, Limit: 1}
-	if c.config.Source.Map().Supports(release.Versioning) {
-		versions, _, err := c.ListVersions(ctx, VersionQuery{ListQuery: query})
-		return len(versions) > 0, err
-	}
-	entries, _, err := c.List(ctx, query)
-	return len(entries) > 0, err
+	versions, _, err := c.ListVersions(ctx, VersionQuery{ListQuery: ListQuery{BucketID: bucketID, Limit: 1}})
+	return len(versions) > 0, err
 }
 
 func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64, isAllowed func() bool) (released Released, isDeleted bool, err error) {
@@ -165,10 +159,7 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 	var mutex sync.Mutex
 	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
 		for {
-			arguments := &indexpb.Arguments{Marker: decision}
-			if c.config.Source.Map().Supports(release.Release040) {
-				arguments.UploadRowLimit = maxDroppedUploadRows
-			}
+			arguments := &indexpb.Arguments{Marker: decision, UploadRowLimit: maxDroppedUploadRows}
 			result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_FINISH_BUCKET_DELETION, Key: key, Arguments: arguments})
 			mutex.Lock()
 			released = append(released, result.GetReleased()...)

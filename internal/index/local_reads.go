@@ -9,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -165,7 +164,7 @@ func (c *Client) findLocalReplica(op *operation) uint32 {
 		return 0
 	}
 	route := c.routes.find(op.key)
-	if route == nil || !getRouteSpan(route).Contains(op.key) || !c.config.Source.Map().Supports(release.QuorumReads) {
+	if route == nil || !getRouteSpan(route).Contains(op.key) {
 		return 0
 	}
 	var excludedID uint32

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // Conditions restrict a mutation to a state of the current object. The zero value has none.
@@ -23,7 +22,7 @@ type Conditions struct {
 	// NeedsStoredTime makes a mutation that writes an object read its modification time if the response lacks the final one.
 	NeedsStoredTime bool
 
-	// The remaining conditions apply to a mutation that writes an object, and are ignored before release.Release040.
+	// The remaining conditions apply to a mutation that writes an object.
 
 	// IfNullVersion is IfVersion for the key's null version, which need not be current.
 	IfNullVersion *indexpb.ObjectVersion
@@ -41,13 +40,10 @@ func (c *Client) encodeConditions(conditions Conditions) *indexpb.Arguments {
 }
 
 func (c *Client) buildArguments(conditions Conditions) *indexpb.Arguments {
-	arguments := &indexpb.Arguments{IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion}
-	if c.config.Source.Map().Supports(release.Release040) {
-		arguments.IfNullVersion = conditions.IfNullVersion
-		arguments.KeepsNoncurrentNullVersion = conditions.KeepsNoncurrentNullVersion
-		arguments.ExpectsVersionId = conditions.ExpectsVersionID
+	return &indexpb.Arguments{
+		IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion, IfNullVersion: conditions.IfNullVersion,
+		KeepsNoncurrentNullVersion: conditions.KeepsNoncurrentNullVersion, ExpectsVersionId: conditions.ExpectsVersionID,
 	}
-	return arguments
 }
 
 // Released is the bytes of the locators that a mutation dropped, by extent. It is only a hint: it
@@ -132,7 +128,7 @@ func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object
 	object.HasVersionId = false
 	object.FirstModifiedMs = 0
 	object.HasProvisionalTime = false
-	mutation.KeepsNoncurrentAge = c.config.Source.Map().Supports(release.Release040)
+	mutation.KeepsNoncurrentAge = true
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
 	result, err := c.commitMutation(ctx, key, epoch, mutation)
@@ -164,7 +160,7 @@ func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID 
 }
 
 // Relocate applies each of relocations to the row of key that holds its old locators. It fails with
-// ErrConditionFailed if none applies. It needs release.Repacking.
+// ErrConditionFailed if none applies.
 func (c *Client) Relocate(ctx context.Context, key Key, epoch uint64, relocations ...*indexpb.Relocation) error {
 	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_RELOCATE, Arguments: &indexpb.Arguments{Relocations: relocations}})
 	return err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -26,9 +25,8 @@ func (c *Client) recordGetLatency(latency time.Duration) {
 // IsPeekUseful reports whether a peek answers enough earlier than Get, and the index can afford it.
 func (c *Client) IsPeekUseful() bool { return c.hasDistantSites() && !c.isCongested() }
 
-// hasDistantSites is false until all stores serve quorum reads and batches of peeks.
 func (c *Client) hasDistantSites() bool {
-	return c.fastestGet.Load() >= int64(minPeekLatency) && c.config.Source.Map().Supports(release.QuorumReads)
+	return c.fastestGet.Load() >= int64(minPeekLatency)
 }
 
 // peek is a read of whatever row a replica has applied.

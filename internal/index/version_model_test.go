@@ -164,15 +164,15 @@ func TestPageReportsTheSuccessorThatExistsInItsSnapshot(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.configureBucket(1, versioningEnabled)
 		for id := uint64(1); id <= 4; id++ {
-			_, err := f.client.Put(f.ctx, makeKey("m"), epoch, &indexpb.Object{VersionId: id, ModifiedMs: int64(id)}, index.Conditions{})
+			_, err := f.client.Put(f.ctx, makeKey("m"), epoch, &indexpb.Object{VersionId: id, ModifiedMs: int64(id) * 1000}, index.Conditions{})
 			f.expectSuccess(err)
 		}
 		query := index.VersionQuery{ListQuery: index.ListQuery{BucketID: bucketID, After: "m", Limit: 10}}
 		query.AfterVersionNumber = &f.listKeyVersions("m")[2].Object.VersionNumber
 		for successorID := uint64(2); successorID <= 4; successorID++ {
 			page, _, err := f.client.ListVersions(f.ctx, query)
-			if len(page) != 1 || page[0].IsLatest || page[0].NoncurrentSinceMs != int64(successorID) {
-				t.Fatalf("the page is %v with error %v, expected one version that is noncurrent since %d ms", page, err, successorID)
+			if len(page) != 1 || page[0].IsLatest || page[0].NoncurrentSinceMs != int64(successorID)*1000 {
+				t.Fatalf("the page is %v with error %v, expected one version that is noncurrent since second %d", page, err, successorID)
 			}
 			f.deleteVersion("m", successorID)
 		}

@@ -8,10 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 )
-
-// Apart from GetVersion, the methods in this file need release.Versioning.
 
 // ConfigureBucket returns once every range of the bucket has its versioning state and configuration
 // version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
@@ -95,7 +92,7 @@ func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions
 	}
 	limit, err := c.scanPrefix(ctx, query.ListQuery, prefix, cursor.Key, func() int { return len(versions) }, func(key []byte) *indexpb.Read {
 		read := query.buildRead(indexpb.Read_LIST_VERSIONS, prefix, key, len(versions))
-		read.KeepsKeysWhole = c.config.Source.Map().Supports(release.Release040) // A page shows each key at one instant.
+		read.KeepsKeysWhole = true // A page shows each key at one instant.
 		if bytes.Equal(key, cursor.Key) {
 			read.BelowVersionNumber = cursor.BelowVersionNumber
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/index/rangestate"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -24,7 +23,6 @@ const (
 // configureBucket also gives the bucket a lifecycle rule.
 func (f *fixture) configureBucket(configurationVersion uint64, versioning clusterpb.Versioning) {
 	f.t.Helper()
-	f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Versioning) })
 	f.expectSuccess(f.client.ConfigureBucket(f.ctx, &clusterpb.Bucket{
 		Id: bucketID, ConfigurationVersion: configurationVersion, Versioning: versioning, LifecycleRules: []*clusterpb.LifecycleRule{{}},
 	}))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // sweepTolerance is the time that a sweep may need after the end of a file's quarantine.
@@ -65,7 +64,7 @@ type FileSweep struct {
 // BuildReport claims no erasure while a file remains, because the age of its contents is unknown.
 func (s FileSweep) BuildReport(kind clusterpb.ErasureReport_Kind, groupID uint32, settings *clusterpb.Settings) *clusterpb.ErasureReport {
 	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, DeadlineMs: s.StartMs + settings.ErasurePeriodMs + sweepTolerance.Milliseconds()}
-	if s.Map != nil && s.Map.Supports(release.Release040) {
+	if s.Map != nil {
 		report.MapVersion = s.Map.Version
 	}
 	for _, start := range s.Quarantine {

@@ -16,7 +16,7 @@ func (s *Store) Delete(ctx context.Context, address Address, conditions Conditio
 	return err
 }
 
-// DeleteWithMarker removes the version that address names, which needs release.Versioning. Without a version
+// DeleteWithMarker removes the version that address names. Without a version
 // ID it adds a delete marker if the bucket is versioned, and removes the object otherwise. It returns the ID
 // of the delete marker that it added or removed, or "". An absent object or version is not an error.
 func (s *Store) DeleteWithMarker(ctx context.Context, address Address, conditions Conditions) (markerID string, err error) {

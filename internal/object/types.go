@@ -67,7 +67,7 @@ type Conditions struct {
 	IfMatch string
 	// IfCurrent requires that no write has replaced the bytes or the metadata of this version.
 	IfCurrent *Object
-	// IfNullVersion is IfCurrent for the key's null version, which need not be current. It is ignored before release.Release040.
+	// IfNullVersion is IfCurrent for the key's null version, which need not be current.
 	IfNullVersion *Object
 }
 
@@ -93,7 +93,7 @@ type Content struct {
 	// VersionID, unless zero, is the random ID that the object gets if its range has versioning enabled.
 	VersionID uint64
 	// ExpectsVersionID, if not nil, makes Put fail with ErrVersioningChanged unless it tells whether the object gets
-	// that ID. It is ignored before release.Release040.
+	// that ID.
 	ExpectsVersionID *bool
 	// NeedsStoredTime means that the caller of Put reports Info.Modified, which can otherwise be too early after a repeated commit.
 	NeedsStoredTime bool

@@ -46,7 +46,7 @@ func (s *Store) CheckUndelete(ctx context.Context, address Address) error {
 }
 
 // Undelete stores a copy of the deleted object of row, with its ETag, checksum and metadata. It reports false if
-// the key exists and overwrites is false. CheckUndelete precedes it, and from release.Release040 on the range repeats that check.
+// the key exists and overwrites is false. CheckUndelete precedes it, and the range repeats that check.
 func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) (isStored bool, err error) {
 	row = row.CloneVT()
 	row.VersionId = rand.Uint64()

@@ -34,7 +34,7 @@ func FormatVersionID(versionID uint64) string {
 // toSelector returns nil for the current version.
 func (a Address) toSelector() *indexpb.VersionSelector { return indexpb.ParseVersionID(a.VersionID) }
 
-// SetTags replaces the tags of a version. It needs release.Versioning.
+// SetTags replaces the tags of a version.
 func (s *Store) SetTags(ctx context.Context, address Address, tags []*clusterpb.Tag) error {
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
 		return err
@@ -56,7 +56,7 @@ func (e *ListEntry) FormatVersionMarker() string {
 	return e.VersionID + markerSeparator + strconv.FormatUint(e.versionNumber, 10)
 }
 
-// ListVersions returns one page of versions and delete markers. It needs release.Versioning.
+// ListVersions returns one page of versions and delete markers.
 func (s *Store) ListVersions(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage
 	err := s.scanIndex(ctx, query.BucketID, func(ctx context.Context) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -123,13 +122,6 @@ func (c *Client) checkAbandonment(ctx context.Context, declared declaration) err
 	running := c.surveyNodes(ctx, "", slices.Concat(declared.abandonedNodeIDs, c.listStoreNodeIDs(backup.ControlStore)))
 	if silentIDs := slices.DeleteFunc(slices.Clone(declared.abandonedNodeIDs), func(nodeID uint32) bool { return running[nodeID] != nil }); len(silentIDs) > 0 {
 		return fmt.Errorf("the named nodes %s do not answer", c.formatNodes(silentIDs))
-	}
-	var version release.Version
-	for _, survey := range running {
-		version = max(version, release.Version(survey.ClusterVersion))
-	}
-	if version < release.Release040 {
-		return fmt.Errorf("the cluster is below version %d; move the restored index directories away, and run 'tristore admin recover'", release.Release040)
 	}
 	_, err := c.findClusterID(ctx)
 	return err

@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // RestoredBucket is a bucket that control lacked or had deleted, although the recovered index has its objects.
@@ -36,10 +35,6 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 		return clusterMap.Buckets[bucketID] != nil && clusterMap.Buckets[bucketID].State != clusterpb.Bucket_DELETED
 	}
 	lostIDs := slices.DeleteFunc(indexedIDs, isActive)
-	if !clusterMap.Supports(release.Release040) {
-		report.LostBucketCount = len(lostIDs)
-		return nil
-	}
 	for _, bucketID := range lostIDs {
 		if err := c.control.RestoreBucket(ctx, bucketID); err != nil {
 			return fmt.Errorf("restore bucket %d: %w", bucketID, err)
@@ -92,7 +87,7 @@ func (c *Client) reconfigureBuckets(ctx context.Context) error {
 			continue
 		}
 		versioning := bucket.Versioning
-		if versioning == clusterpb.Versioning_VERSIONING_OFF && clusterMap.Supports(release.Release040) {
+		if versioning == clusterpb.Versioning_VERSIONING_OFF {
 			if versioning, err = c.index.ReadVersioning(ctx, bucket.Id); err != nil {
 				return fmt.Errorf("read the versioning state of bucket %q from its ranges: %w", bucket.Name, err)
 			}

@@ -20,7 +20,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -247,14 +246,7 @@ func (c *Client) readMap(ctx context.Context) (*cluster.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("control has no leader; if only five voters run, see 'tristore admin attest --help': %w", err)
 	}
-	return clusterMap, checkVersion(clusterMap)
-}
-
-func checkVersion(clusterMap *cluster.Map) error {
-	if !clusterMap.Supports(release.MetadataRecovery) {
-		return fmt.Errorf("the cluster is at version %d, expected at least %d", clusterMap.ClusterVersion(), release.MetadataRecovery)
-	}
-	return nil
+	return clusterMap, nil
 }
 
 // ReleaseHold lets collection resume after a recovery, and reports whether it was held. It refuses while the

@@ -20,7 +20,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -289,7 +288,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkVersion(clusterMap), found.inventory.CheckCompleteness(clusterMap)); err != nil {
+	if err := found.inventory.CheckCompleteness(clusterMap); err != nil {
 		return nil, err
 	}
 	if err := c.admitVoters(ctx, clusterMap, surveyed); err != nil {
@@ -309,12 +308,11 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
-	if clusterMap.Supports(release.Release040) { // A refusal must precede the fence, which is durable.
-		dryRun := job
-		dryRun.isDryRun = true
-		if _, err := c.restoreSpans(ctx, dryRun); err != nil {
-			return nil, err
-		}
+	// A refusal must precede the fence, which is durable.
+	dryRun := job
+	dryRun.isDryRun = true
+	if _, err := c.restoreSpans(ctx, dryRun); err != nil {
+		return nil, err
 	}
 	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
 	newestMap, err := c.readNewestMap(ctx, clusterMap, running)
@@ -417,7 +415,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 		job.epochFloor = header.Epoch
 		if !slices.ContainsFunc(job.bases, (*recoverypb.Base).GetIgnoresLog) { // The age of an abandoned replica is unknown.
 			header.RecoveryPointMs = selectEarlierMs(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
-			header.MayHaveLogGaps = clusterMap.Supports(release.Release040)
+			header.MayHaveLogGaps = true
 		}
 	})
 	if err != nil {
@@ -442,7 +440,7 @@ func (c *Client) recordIndexResult(ctx context.Context, job restoreJob, result *
 		if header.RecoveryHold == "" || header.RecoveryIncarnation != job.incarnation { // A concurrent command has continued.
 			return
 		}
-		header.MayHaveLogGaps = job.clusterMap.Supports(release.Release040) && (result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories || result.HasDiscardedChanges)
+		header.MayHaveLogGaps = result.mayOmitGaps || result.isLogIncomplete() || result.MayMixHistories || result.HasDiscardedChanges
 		if !result.Point.IsZero() { // Otherwise surviving replicas had every entry of the restored groups.
 			header.RecoveryPointMs = result.Point.UnixMilli()
 		} else if result.GroupCount == 0 {
@@ -521,7 +519,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	if err != nil {
 		return nil, err
 	}
-	if job.store == backup.IndexStore && job.clusterMap.Supports(release.Release040) {
+	if job.store == backup.IndexStore {
 		if err := c.archiveSurvivors(ctx, job.bases); err != nil {
 			return nil, err
 		}
@@ -612,11 +610,7 @@ func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
 	r.addPoint(response.GetPointMs())
 	r.UndecodableStripes = slices.Compact(slices.Sorted(slices.Values(append(r.UndecodableStripes, response.GetUndecodableStripes()...))))
-	for index, keys := range response.GetGaps() {
-		gap := &backuppb.Gap{Span: keys}
-		if index < len(response.GapIntervals) { // A node of release 0.3.0 reports no times.
-			gap = response.GapIntervals[index]
-		}
+	for _, gap := range response.GetGapIntervals() {
 		r.Gaps = append(r.Gaps, formatGap(gap))
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -22,9 +21,6 @@ const reservationPrefix = "incarnation."
 // reserveIncarnation records the incarnation of job on the running voters of control. The restoring store can fail
 // before any other has its group. The next attempt shares a running voter with this one, and chooses a higher incarnation.
 func (c *Client) reserveIncarnation(ctx context.Context, job restoreJob) error {
-	if !job.clusterMap.Supports(release.Release040) {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, storeOpenTimeout)
 	defer cancel()
 	for _, nodeID := range job.clusterMap.Header.ControlNodes {

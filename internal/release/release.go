@@ -12,52 +12,28 @@ package release
 import "fmt"
 
 // Name is the name of this release.
-const Name = "0.4.0"
+const Name = "0.5.0"
 
 // Version identifies a set of commands, methods and formats. It has one byte in the handshake.
 type Version uint32
 
-// Baseline is the first cluster version. Nothing in it needs a gate.
-const Baseline Version = 3
+// The cluster versions of the releases. A gate names an addition, which is an alias of one of them.
+const (
+	Release020 Version = 3
+	Release030 Version = 4
+	Release040 Version = 5
+	Release050 Version = 6
+)
 
-// LocalParity adds the geometries with local parity, and groups of more than 63 slots.
-const LocalParity Version = 4
-
-// Versioning adds object versions, tags and lifecycle rules.
-const Versioning = LocalParity
-
-// Repacking adds repack reasons and settings, batched relocations and the repack I/O class.
-const Repacking = LocalParity
-
-// MetadataRecovery adds recovery extents, their methods and header fields, and the setting checkpoint_period.
-const MetadataRecovery = LocalParity
-
-// ErasurePeriod adds the setting erasure_period, erasure requests and reports, and the erasure times of extents and stores.
-const ErasurePeriod = LocalParity
-
-// UsageReports adds the usage of buckets, the hot prefixes of ranges, and the index status STORE_FULL.
-const UsageReports = LocalParity
-
-// QuorumReads adds the reads that any replica of a range serves, and their replication messages.
-const QuorumReads = LocalParity
-
-// ConditionalDeletion adds the start of the quarantine to the command that deletes an extent's row.
-const ConditionalDeletion = LocalParity
-
-// ProvisionalSeals adds the provisional seals of open extents, and the updates of their rows.
-const ProvisionalSeals = LocalParity
-
-// SecondaryShards adds the rebuilding of several shards of an extent from the same source reads.
-const SecondaryShards = LocalParity
-
-// Release040 is the cluster version of release 0.4.0. docs/formats/README.md lists its additions.
-const Release040 Version = 5
+// Baseline is the oldest version at which this binary runs. Nothing in it needs a gate, except in the state machine
+// of control, which replays the logs of earlier releases.
+const Baseline = Release040
 
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 
 // SupportedVersions returns the versions at which this binary can run.
-func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release040} }
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release050} }
 
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }

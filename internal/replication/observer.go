@@ -24,7 +24,7 @@ type ChangeObserver interface {
 	ObserveCreation(descriptor *Descriptor, appliedIndex uint64)
 	// ObserveSplit reports a new child of the group parentID.
 	ObserveSplit(parentID uint64, child *Descriptor)
-	// ReadProposalTimeMs returns the time for an entry that this store proposes now. It is zero without release.Release040.
+	// ReadProposalTimeMs returns the time for an entry that this store proposes now.
 	ReadProposalTimeMs() int64
 	// ObserveChanges reports the changes of the entries up to index. They are valid during the call only.
 	// The returned record is committed atomically with them.
@@ -131,8 +131,8 @@ func (h *Host) WriteObserverRows(rows ObserverRows) error {
 	})
 }
 
-// CommitMarker commits an entry at which every replica calls ChangeObserver.HandleMarker with payload. It requires
-// release.Release040, and fails with the errors of Propose.
+// CommitMarker commits an entry at which every replica calls ChangeObserver.HandleMarker with payload. It fails
+// with the errors of Propose.
 func (h *Host) CommitMarker(ctx context.Context, groupID uint64, payload []byte) error {
 	return h.executeHostCommand(ctx, groupID, &pb.HostCommand{Operation: &pb.HostCommand_Marker{Marker: payload}})
 }

@@ -35,10 +35,6 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	// Before release.Release040, the range does not check r.expectsVersionID.
-	if sentID := r.getEarlyHeader("x-amz-version-id"); sentID != "" && sentID != info.VersionID {
-		return errInternal.withMessage("Versioning was suspended during the copy. It is stored as the null version, not as version %s.", sentID)
-	}
 	r.setVersionHeader(&info)
 	r.setExpirationHeader(&info)
 	document := newXMLDocument("CopyObjectResult", 0)

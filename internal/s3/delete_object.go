@@ -5,20 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 func (r *request) deleteObject() error {
 	address := r.address()
-	if address.VersionID != "" {
-		if err := r.confirmClusterVersion(); err != nil {
-			return err
-		}
-	}
 	var markerID string
 	err := r.writeConditionally(func(conditions object.Conditions) (err error) {
 		markerID, err = r.deleteAddress(address, conditions)
@@ -37,16 +30,12 @@ func (r *request) deleteObject() error {
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-// deleteAddress returns the ID of the delete marker that it added or removed, or "". If address has a
-// version ID, the caller has called confirmClusterVersion.
+// deleteAddress returns the ID of the delete marker that it added or removed, or "".
 func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
-	isSupported := r.clusterMap.Supports(release.Versioning)
 	switch {
-	case address.VersionID == "" || (isSupported && !isScoped(r.accessKey)):
+	case address.VersionID == "" || !isScoped(r.accessKey):
 	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
 		return "", r.deleteUnversioned(address, conditions)
-	case !isSupported:
-		return "", errClusterVersion
 	default:
 		return "", errScopedKey
 	}
@@ -104,11 +93,6 @@ func (r *request) deleteObjects() error {
 		entries, isQuiet, err := parseDeleteRequest(body)
 		if err != nil {
 			return err
-		}
-		if slices.ContainsFunc(entries, func(entry deleteEntry) bool { return entry.fields.hasChild("VersionId") }) {
-			if err := r.confirmClusterVersion(); err != nil {
-				return err
-			}
 		}
 		// A refusal must precede the deletes.
 		size := estimateDeleteResponse(entries)

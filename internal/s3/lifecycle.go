@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // ruleElementBytes estimates the size of a Rule element.
@@ -35,17 +34,11 @@ func (r *request) putBucketLifecycle() error {
 	r.setHeader(transitionSizeHeader, cmp.Or(minimumSize, defaultTransitionSize))
 	return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) {
 		bucket.LifecycleRules = rules
-		if r.clusterMap.Supports(release.Release040) {
-			bucket.TransitionMinimumSize = minimumSize
-			for _, rule := range rules {
-				if rule.ExpirationDateMs != nil {
-					rule.ClockOffsetMs = r.clusterMap.Header.ClockHistory.GetOffsetMs()
-				}
-			}
-			return
-		}
+		bucket.TransitionMinimumSize = minimumSize
 		for _, rule := range rules {
-			rule.HasEmptyPrefixElement = false
+			if rule.ExpirationDateMs != nil {
+				rule.ClockOffsetMs = r.clusterMap.Header.ClockHistory.GetOffsetMs()
+			}
 		}
 	})
 }

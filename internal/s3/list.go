@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
 
@@ -152,18 +151,11 @@ func (r *request) listObjectsV2() error {
 }
 
 func (r *request) listObjectVersions() error {
-	if err := r.confirmClusterVersion(); err != nil {
-		return err
-	}
-	list := r.store.ListVersions
-	if !r.clusterMap.Supports(release.Versioning) {
-		list = r.store.List // Every key has only its null version.
-	}
 	cursor := object.ListQuery{StartAfter: r.query.Get("key-marker"), VersionMarker: r.query.Get("version-id-marker")}
 	if cursor.VersionMarker != "" && cursor.StartAfter == "" {
 		return errInvalidArgument.withMessage("version-id-marker requires key-marker.")
 	}
-	l, err := r.startObjectListing("ListVersionsResult", cursor, list)
+	l, err := r.startObjectListing("ListVersionsResult", cursor, r.store.ListVersions)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (r *request) parseTaggingHeader(header http.Header) ([]*clusterpb.Tag, erro
 	if err := normalizeTags(tags, maxObjectTags); err != nil {
 		return nil, err
 	}
-	return tags, r.checkClusterVersion()
+	return tags, nil
 }
 
 // convertFormTagging returns the value of x-amz-tagging that is equivalent to the tagging field of a form.
@@ -134,9 +134,6 @@ func (r *request) storeObjectTags(tags []*clusterpb.Tag, status int) error {
 	if address.VersionID != "" && isScoped(r.accessKey) {
 		return errScopedKey // A tag can make a rule expire the version.
 	}
-	if err := r.checkClusterVersion(); err != nil {
-		return err
-	}
 	if err := r.store.SetTags(r.ctx, address, tags); err != nil {
 		return translateAbsentVersion(err, address)
 	}
@@ -168,9 +165,6 @@ func (r *request) deleteBucketTagging() error { return r.storeBucketTags(nil) }
 
 func (r *request) storeBucketTags(tags []*clusterpb.Tag) error {
 	if err := r.confirmBucket(); err != nil {
-		return err
-	}
-	if err := r.checkClusterVersion(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)

@@ -7,31 +7,11 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 var versioningStatuses = map[clusterpb.Versioning]string{
 	clusterpb.Versioning_VERSIONING_ENABLED:   "Enabled",
 	clusterpb.Versioning_VERSIONING_SUSPENDED: "Suspended",
-}
-
-var errClusterVersion = errNotImplemented.withMessage(
-	"Versioning, tags and lifecycle rules need cluster version %d. Finish the upgrade of the cluster.", release.Versioning)
-
-// confirmClusterVersion refreshes a map that does not support release.Versioning.
-func (r *request) confirmClusterVersion() error {
-	if r.clusterMap.Supports(release.Versioning) {
-		return nil
-	}
-	return r.confirmBucket()
-}
-
-// checkClusterVersion returns errClusterVersion unless the cluster supports release.Versioning.
-func (r *request) checkClusterVersion() error {
-	if err := r.confirmClusterVersion(); err != nil || r.clusterMap.Supports(release.Versioning) {
-		return err
-	}
-	return errClusterVersion
 }
 
 // isBucketVersioned may be out of date, so it never decides whether a write keeps a version.
@@ -49,9 +29,6 @@ func (r *request) confirmConfiguration() error {
 
 func (r *request) configureBucket(status int, modify func(*clusterpb.Bucket)) error {
 	if err := r.confirmBucket(); err != nil {
-		return err
-	}
-	if err := r.checkClusterVersion(); err != nil {
 		return err
 	}
 	if err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify); err != nil {

@@ -55,7 +55,7 @@ func newFixtureAtVersion(t *testing.T, version release.Version) *fixture {
 // A voter is down during the deletions, catches up from the Raft log, and then leads.
 func TestChangesKeepTheirTimeOnAReplicaThatAppliesThemLate(t *testing.T) {
 	t.Parallel()
-	for _, version := range []release.Version{release.Release040 - 1, release.Release040} {
+	for _, version := range []release.Version{release.Baseline, release.SupportedVersions().Newest} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixtureAtVersion(t, version)
@@ -63,11 +63,8 @@ func TestChangesKeepTheirTimeOnAReplicaThatAppliesThemLate(t *testing.T) {
 				time.Sleep(maxLostWrites)
 				leaderIndex, _ := f.findLeader(node.IndexStoreDirectory)
 				lateIndex := leaderIndex%8 + 1
-				var later []string
-				if version == release.Release040 { // Only the late voter archives the deletions.
-					later = f.putObjects(0, "later", 1)
-					f.stallIndexLog()
-				}
+				later := f.putObjects(0, "later", 1)
+				f.stallIndexLog() // Only the late voter archives the deletions.
 				f.Kill(lateIndex)
 				f.deleteKeys(earlier)
 				time.Sleep(maxLostWrites / 2)

@@ -1,12 +1,10 @@
 package correctness
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -18,15 +16,5 @@ func TestClusterCreatedWithAHeldVersionIsRecoverable(t *testing.T) {
 		time.Sleep(maxLostWrites)
 		f.loseAndRecoverMetadata(f.ListNodes()...)
 		f.requireKeys(0, keys, nil)
-	})
-}
-
-func TestHealthReportsAVersionWithoutRecoveryPoints(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureAtVersion(t, release.MetadataRecovery-1)
-		if actual := f.listFindingIDs(); !slices.Contains(actual, "RECOVERY_POINT_OLD") {
-			t.Errorf("the findings are %v, expected RECOVERY_POINT_OLD", actual)
-		}
 	})
 }

@@ -10,27 +10,17 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/fault"
-	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // A copy that takes more than 5 s sends its response headers before its commit.
 func TestLongCopyReturnsItsVersionID(t *testing.T) {
-	t.Run("current", func(t *testing.T) { checkLongCopyVersionID(t, release.Release040) })
-	t.Run("previous", func(t *testing.T) { checkLongCopyVersionID(t, release.Release040-1) })
-}
-
-func checkLongCopyVersionID(t *testing.T, version release.Version) {
-	setVersion := func(_ int, environment *node.Environment) {
-		environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var isCopying, suspendsVersioning atomic.Bool
 		var f *fixture
-		f = newFixture(t, testcluster.Options{Seed: 1, ModifyEnvironment: setVersion, Hook: func(_ context.Context, _ int, point fault.Point) {
+		f = newFixture(t, testcluster.Options{Seed: 1, Hook: func(_ context.Context, _ int, point fault.Point) {
 			if point == object.PointAfterFirstRecord && isCopying.Load() {
 				time.Sleep(6 * time.Second)
 			}
@@ -58,10 +48,6 @@ func checkLongCopyVersionID(t *testing.T, version release.Version) {
 			t.Errorf("the copy returned the version ID %q, expected %q", versionID, expected)
 		}
 		suspendsVersioning.Store(true)
-		if version < release.Release040 { // The range does not check the announced ID.
-			copyObject("<Code>InternalError")
-			return
-		}
 		copyObject("<Code>SlowDown")
 		if actual := f.requireSuccess(http.MethodHead, "copy", "").header.Get("X-Amz-Version-Id"); actual != versionID {
 			t.Errorf("the current version after the refused copy is %q, expected %q", actual, versionID)

@@ -24,7 +24,7 @@ func TestAdminCommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 		keys := f.putObjects(0, "photo", 1)
 		time.Sleep(maxLostWrites)
 		dial := func(ctx context.Context, address string) (net.Conn, error) { return f.Dial(ctx, "", address) }
-		oldVersions := release.Range{Oldest: release.Baseline, Newest: release.Release040 - 1}
+		oldVersions := release.Range{Oldest: release.Release020, Newest: release.Release040}
 		oldClient, err := recovery.NewClient(f.Config.BuildMapNodes(), rpc.Config{Dial: dial, Versions: oldVersions}, io.Discard)
 		requireNoError(t, err)
 		defer oldClient.Close()
@@ -32,7 +32,7 @@ func TestAdminCommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 		defer cancel()
 		requireRefusal := func(_ any, err error) {
 			t.Helper()
-			if !strings.Contains(fmt.Sprint(err), "the cluster is at version 5, and the binary supports 3 to 4") {
+			if !strings.Contains(fmt.Sprint(err), "the cluster is at version 6, and the binary supports 3 to 5") {
 				t.Fatalf("the error is %v, expected one that names both versions", err)
 			}
 		}

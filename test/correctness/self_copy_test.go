@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -47,30 +46,6 @@ func TestSelfCopyOfNullVersionDoesNotUndoAcknowledgedWrite(t *testing.T) {
 			f.sendRequest(1, test.method, test.key+test.query, map[string]string{http.MethodPut: "new"}[test.method])
 			<-copied
 			f.requireContents(test.key, test.expected)
-		}
-	})
-}
-
-// Below release.Release040 the range does not compare the null version. Some deletions commit between the copy's two reads.
-func TestSelfCopyOfNullVersionDoesNotUndoDeletionDuringUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureAtVersion(t, release.Release040-1)
-		for _, isSuspended := range []bool{false, true} {
-			if isSuspended {
-				f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
-			}
-			for _, gatewayIndex := range f.ListNodes() {
-				for delay := time.Duration(0); delay < 40*time.Millisecond; delay += 5 * time.Millisecond {
-					f.putVersions("key", "content")
-					deleted := f.startRequest(0, http.MethodDelete, "key", "")
-					time.Sleep(delay)
-					f.sendRequest(gatewayIndex, http.MethodPut, "key", "", "X-Amz-Copy-Source", testcluster.Bucket+"/key?versionId=null", "X-Amz-Metadata-Directive", "REPLACE")
-					actual := []int{(<-deleted).status, f.sendRequest(0, http.MethodGet, "key", "").status}
-					if expected := []int{http.StatusNoContent, http.StatusNotFound}; !slices.Equal(actual, expected) {
-						t.Errorf("isSuspended %t, gateway %d, delay %s: DELETE and GET returned %v, expected %v", isSuspended, gatewayIndex, delay, actual, expected)
-					}
-				}
-			}
 		}
 	})
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/node"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -103,29 +101,6 @@ func TestUndeleteRestoresEveryDeletionOfTheLastCheckpoint(t *testing.T) {
 	})
 }
 
-func TestUndeleteReportsAGapAfterARecoveryWithoutDurableChanges(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 3, ModifyEnvironment: func(_ int, environment *node.Environment) {
-			environment.Versions = release.Range{Oldest: release.Release040 - 1, Newest: release.Release040 - 1}
-		}})
-		voters := f.listReplicaHolders(node.IndexStoreDirectory)
-		keys, deletionTime := f.deleteWithStalledLog()
-		time.Sleep(time.Second)
-		f.WipeIndexDisks(voters[:5]...)
-		time.Sleep(maxLostWrites)
-		f.failReads()
-		f.Start(voters[:5]...)
-		report, err := f.recoverMetadata()
-		if err != nil || report.Index.SurvivorCount == 0 {
-			t.Fatalf("recovered %+v with error %v, expected a survivor", report.Index, err)
-		}
-		f.WaitUntilReady()
-		f.requireKeys(0, nil, keys)
-		f.requireUndeleteGap(deletionTime)
-	})
-}
-
 // An idle range writes a link once a minute, so all its links can expire. The test deletes them instead.
 func TestUndeleteReportsNoGapAfterTheRecoveryOfAnIdleRange(t *testing.T) {
 	t.Parallel()
@@ -137,24 +112,5 @@ func TestUndeleteReportsNoGapAfterTheRecoveryOfAnIdleRange(t *testing.T) {
 		f.truncateIndexLog(f.ListNodes()...)
 		f.loseAndRecoverMetadata(f.ListNodes()...)
 		f.requireCompleteUndelete(since, nil)
-	})
-}
-
-// Below release.Release040 the restart loses the deletion, and the range has no later change that would show the gap.
-func TestUndeleteReportsTheGapOfARestartWithoutDurableChanges(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureAtVersion(t, release.Release040-1)
-		_, deletionTime := f.deleteWithStalledLog()
-		time.Sleep(time.Second)
-		f.putObjects(0, "later", 1) // Its sync of the Raft log also syncs the applied deletion.
-		f.Shutdown(f.ListNodes()...)
-		f.Start(f.ListNodes()...)
-		f.failReads()
-		f.WaitUntilReady()
-		time.Sleep(maxLostWrites)
-		if outcomes, gaps, err := f.undeleteSince(deletionTime.Add(-time.Second)); len(outcomes)+len(gaps) == 0 || err != nil {
-			t.Errorf("undelete gave no outcome, no gap and error %v, expected an outcome or a gap", err)
-		}
 	})
 }

@@ -16,8 +16,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/node"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -219,32 +217,6 @@ func TestOtherGatewayCompletesAConfigurationIfTheAssignedOneIsCutOff(t *testing.
 			}
 			return nil
 		})
-	})
-}
-
-// I17.
-func TestVersioningWaitsForItsClusterVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, ModifyEnvironment: func(_ int, environment *node.Environment) {
-			environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.Baseline}
-		}})
-		f.requireSuccess(http.MethodPut, "key", "content")
-		for i, refused := range []response{
-			f.sendRequest(0, http.MethodPut, "?versioning", enableVersioning),
-			f.sendRequest(0, http.MethodDelete, "?lifecycle", ""),
-			f.sendRequest(0, http.MethodDelete, "?tagging", ""),
-			f.sendRequest(0, http.MethodDelete, "key?tagging", ""),
-			f.sendRequest(0, http.MethodDelete, "key?versionId=0123456789abcdef", ""),
-			f.sendRequest(0, http.MethodPut, "key", "", "X-Amz-Tagging", "a=b"),
-			f.sendRequest(0, http.MethodPost, "key?uploads", "", "X-Amz-Tagging", "a=b"),
-		} {
-			if refused.status != http.StatusNotImplemented {
-				t.Errorf("request %d returned %d, expected 501", i, refused.status)
-			}
-		}
-		f.requireEntries("Version:key")
-		f.requireSuccess(http.MethodDelete, "key?versionId=null", "")
-		f.requireEntries("")
 	})
 }
 

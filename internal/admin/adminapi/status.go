@@ -36,7 +36,7 @@ type Status struct {
 
 // RecoveryStatus describes the copy of the index and of control on the data drives.
 type RecoveryStatus struct {
-	// Enabled is false until the cluster version allows it.
+	// Enabled is always true.
 	Enabled bool `json:"enabled"`
 	// PointAgeSeconds is the age of the oldest change that the last verified recovery point lacks.
 	PointAgeSeconds float64 `json:"point_age_seconds"`

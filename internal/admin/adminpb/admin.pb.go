@@ -203,11 +203,9 @@ func (x *LatencyBucket) GetRequests() float64 {
 }
 
 type AttestRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also attest a store that was rolled back, and release its contradicted replicas.
-	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttestRequest) Reset() {
@@ -238,13 +236,6 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
 	return file_internal_admin_adminpb_admin_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *AttestRequest) GetAcceptDataLoss() bool {
-	if x != nil {
-		return x.AcceptDataLoss
-	}
-	return false
 }
 
 type AttestResponse struct {
@@ -310,9 +301,8 @@ const file_internal_admin_adminpb_admin_proto_rawDesc = "" +
 	"\alatency\x18\x04 \x03(\v2\x1d.tristore.admin.LatencyBucketR\alatency\"[\n" +
 	"\rLatencyBucket\x12.\n" +
 	"\x13upper_bound_seconds\x18\x01 \x01(\x01R\x11upperBoundSeconds\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x01R\brequests\"9\n" +
-	"\rAttestRequest\x12(\n" +
-	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"H\n" +
+	"\brequests\x18\x02 \x01(\x01R\brequests\"\x15\n" +
+	"\rAttestRequestJ\x04\b\x01\x10\x02\"H\n" +
 	"\x0eAttestResponse\x126\n" +
 	"\x17confirmed_replica_count\x18\x01 \x01(\rR\x15confirmedReplicaCountB5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
 

@@ -95,7 +95,6 @@ func (m *AttestRequest) CloneVT() *AttestRequest {
 		return (*AttestRequest)(nil)
 	}
 	r := new(AttestRequest)
-	r.AcceptDataLoss = m.AcceptDataLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -231,9 +230,6 @@ func (this *AttestRequest) EqualVT(that *AttestRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if this.AcceptDataLoss != that.AcceptDataLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -461,16 +457,6 @@ func (m *AttestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AcceptDataLoss {
-		i--
-		if m.AcceptDataLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -582,9 +568,6 @@ func (m *AttestRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.AcceptDataLoss {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -950,26 +933,6 @@ func (m *AttestRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: AttestRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptDataLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

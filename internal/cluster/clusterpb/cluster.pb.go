@@ -1260,7 +1260,7 @@ type Node struct {
 	WithdrawnCertificateIds []uint64 `protobuf:"fixed64,18,rep,packed,name=withdrawn_certificate_ids,json=withdrawnCertificateIds,proto3" json:"withdrawn_certificate_ids,omitempty"`
 	// Certificates that were issued before this time are withdrawn, except certificate_id. Zero before cluster version 5.
 	CertificateFloorMs int64 `protobuf:"varint,30,opt,name=certificate_floor_ms,json=certificateFloorMs,proto3" json:"certificate_floor_ms,omitempty"`
-	Partitioned        bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up. It needs release.Release040.
+	Partitioned        bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2097,23 +2097,22 @@ func (x *Cell) GetNodeIds() []uint32 {
 }
 
 type Bucket struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
-	Id              uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Name            string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Owner           string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	CreatedMs       int64                  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	State           Bucket_State           `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Bucket_State" json:"state,omitempty"`
-	CorsXml         []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
-	// The remaining fields need release.Versioning.
-	Versioning                  Versioning       `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
-	LifecycleRules              []*LifecycleRule `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
-	ConfigurationVersion        uint64           `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
-	AppliedConfigurationVersion uint64           `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
-	Tags                        []*Tag           `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
-	// The lifecycle configuration's x-amz-transition-default-minimum-object-size. Needs release.Release040.
+	state                       protoimpl.MessageState `protogen:"open.v1"`
+	ModifiedVersion             uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	Id                          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name                        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Owner                       string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	CreatedMs                   int64                  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	State                       Bucket_State           `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Bucket_State" json:"state,omitempty"`
+	CorsXml                     []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
+	Versioning                  Versioning             `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRules              []*LifecycleRule       `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
+	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
+	AppliedConfigurationVersion uint64                 `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
+	Tags                        []*Tag                 `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The lifecycle configuration's x-amz-transition-default-minimum-object-size.
 	TransitionMinimumSize string `protobuf:"bytes,20,opt,name=transition_minimum_size,json=transitionMinimumSize,proto3" json:"transition_minimum_size,omitempty"`
-	// The name under which the bucket was deleted, if a metadata recovery has restored it. Needs release.Release040.
+	// The name under which the bucket was deleted, if a metadata recovery has restored it.
 	FormerName    string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2315,7 +2314,7 @@ type LifecycleRule struct {
 	NoncurrentDays          uint32                 `protobuf:"varint,11,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
 	NewerNoncurrentVersions uint32                 `protobuf:"varint,12,opt,name=newer_noncurrent_versions,json=newerNoncurrentVersions,proto3" json:"newer_noncurrent_versions,omitempty"`
 	UploadDays              uint32                 `protobuf:"varint,13,opt,name=upload_days,json=uploadDays,proto3" json:"upload_days,omitempty"`
-	HasEmptyPrefixElement   bool                   `protobuf:"varint,14,opt,name=has_empty_prefix_element,json=hasEmptyPrefixElement,proto3" json:"has_empty_prefix_element,omitempty"` // In its Filter element. Needs release.Release040.
+	HasEmptyPrefixElement   bool                   `protobuf:"varint,14,opt,name=has_empty_prefix_element,json=hasEmptyPrefixElement,proto3" json:"has_empty_prefix_element,omitempty"` // In its Filter element.
 	// With expiration_date_ms: the offset of the ClockHistory when the rule was put. Zero before release.Release040.
 	ClockOffsetMs int64 `protobuf:"zigzag64,15,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2679,15 +2678,15 @@ type Extent struct {
 	// the last measurement that found no garbage. Zero if it was allocated before cluster version 4.
 	ErasedBeforeMs int64 `protobuf:"varint,50,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
 	// The extent is open and fenced, and its seal waits for absent drives. Meanwhile geometry, block_count, the missing
-	// slots and copied_move_id describe the stripes that are known so far, for repair and moves. It needs release.ProvisionalSeals.
+	// slots and copied_move_id describe the stripes that are known so far, for repair and moves.
 	HasProvisionalSeal bool `protobuf:"varint,21,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
 	// An erasure.SlotSet, only with a provisional seal: the slots that were replaced, moved or reported as damaged since
 	// the allocation. Repair does not clear them, because it writes no block beyond block_count.
 	UntrustedSlotsLow  uint64   `protobuf:"varint,22,opt,name=untrusted_slots_low,json=untrustedSlotsLow,proto3" json:"untrusted_slots_low,omitempty"`
 	UntrustedSlotsHigh []uint64 `protobuf:"fixed64,23,rep,packed,name=untrusted_slots_high,json=untrustedSlotsHigh,proto3" json:"untrusted_slots_high,omitempty"`
-	// The last report of damage for each missing slot that has one. It needs release.Release040.
+	// The last report of damage for each missing slot that has one.
 	DamageReports []*DamageReport `protobuf:"bytes,24,rep,name=damage_reports,json=damageReports,proto3" json:"damage_reports,omitempty"`
-	// The object bytes that the repacker will write, until the first seal. It needs release.Release040.
+	// The object bytes that the repacker will write, until the first seal.
 	ReservedBytes uint64 `protobuf:"varint,25,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -247,7 +247,7 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 }
 
 // ConfirmArchive returns nil once a metadata recovery would keep every committed change of control, or
-// control.ErrNotArchived after a few seconds. It needs release.Release040.
+// control.ErrNotArchived after a few seconds.
 func (c *Client) ConfirmArchive(ctx context.Context) error {
 	_, err := callLeader(ctx, c, control.ConfirmArchiveMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
 	return err

@@ -9,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -95,7 +94,7 @@ func (c *Client) sendHeartbeat() error {
 	}
 	request.NeedsMapSource = c.needsMapSource.Load()
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
-	if c.config.Node.Roles.GetStorage() && m.Supports(release.Release040) {
+	if c.config.Node.Roles.GetStorage() {
 		request.Partitioned = c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())
 	}
 	if m.Version == 0 {

@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
@@ -69,9 +68,7 @@ func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clus
 // DeleteExtent implements cluster.ExtentTable.
 func (c *Client) DeleteExtent(ctx context.Context, row *clusterpb.Extent) error {
 	command := &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: row.Id}}
-	if c.Map().Supports(release.ConditionalDeletion) {
-		command.ExpectedQuarantinedMs = row.QuarantinedMs
-	}
+	command.ExpectedQuarantinedMs = row.QuarantinedMs
 	_, err := c.execute(ctx, command)
 	return err
 }
@@ -158,7 +155,7 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 	})
 }
 
-// RestoreBucket makes a bucket that is unknown or deleted active, under Map.ChooseRestoredBucketName. It needs release.Release040.
+// RestoreBucket makes a bucket that is unknown or deleted active, under Map.ChooseRestoredBucketName.
 func (c *Client) RestoreBucket(ctx context.Context, bucketID uint64) error {
 	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RestoreBucketId{RestoreBucketId: bucketID}})
 	return err

@@ -7,7 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // capacityTolerance is the relative change of a drive's capacity that does not update the map.
@@ -135,7 +134,7 @@ func (o *Observation) hasUndecodableExtent() bool {
 func (p *drivePlanner) setState(drive *clusterpb.Drive, state clusterpb.Drive_State) {
 	next := drive.CloneVT()
 	next.State = state
-	next.ResumesDrain = drive.State == clusterpb.Drive_DRAINING && state == clusterpb.Drive_FAILED && p.Map.Supports(release.Release040)
+	next.ResumesDrain = drive.State == clusterpb.Drive_DRAINING && state == clusterpb.Drive_FAILED
 	p.changed[drive.Id] = next
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 func (m *model) expectDriveState(driveID uint64, expected clusterpb.Drive_State) {
@@ -38,15 +37,12 @@ func TestSupersededDriveIsRemovedOnlyAfterItsRebuild(t *testing.T) {
 }
 
 func TestDrainResumesAfterATransientFailure(t *testing.T) {
-	for version, expected := range map[release.Version]clusterpb.Drive_State{release.LocalParity: clusterpb.Drive_ACTIVE, release.Release040: clusterpb.Drive_DRAINING} {
-		m := newModel(t, 4, 3)
-		m.Map.Header.ClusterVersion = uint32(version)
-		drive := m.Map.Drives[m.Map.Groups[1].DriveIds[0]].CloneVT()
-		drive.State = clusterpb.Drive_DRAINING
-		m.apply(&clusterpb.MapUpdate{Drives: []*clusterpb.Drive{drive}})
-		m.failDrives(drive.Id)
-		m.expectDriveState(drive.Id, clusterpb.Drive_FAILED)
-		m.findReport(drive.Id).Failure = ""
-		m.expectDriveState(drive.Id, expected)
-	}
+	m := newModel(t, 4, 3)
+	drive := m.Map.Drives[m.Map.Groups[1].DriveIds[0]].CloneVT()
+	drive.State = clusterpb.Drive_DRAINING
+	m.apply(&clusterpb.MapUpdate{Drives: []*clusterpb.Drive{drive}})
+	m.failDrives(drive.Id)
+	m.expectDriveState(drive.Id, clusterpb.Drive_FAILED)
+	m.findReport(drive.Id).Failure = ""
+	m.expectDriveState(drive.Id, clusterpb.Drive_DRAINING)
 }

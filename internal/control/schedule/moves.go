@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -160,8 +159,5 @@ func (o *Observation) chooseGroupWidths() (ingestWidth, repackWidth int) {
 		topology.Nodes = append(topology.Nodes, node)
 	}
 	ingestWidth, repackWidth = topology.ChooseGroupWidths(int(o.Map.Settings().GroupWidth), int(o.Map.Settings().RepackGroupWidth))
-	if !o.Map.Supports(release.Repacking) {
-		return ingestWidth, ingestWidth
-	}
 	return ingestWidth, repackWidth
 }

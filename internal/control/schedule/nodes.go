@@ -22,7 +22,7 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 			next = next.CloneVT()
 			next.IndexMountPoint = mountPoint
 		}
-		if issuedMs := observed.Heartbeat.GetCertificateIssuedMs(); next != nil && issuedMs > next.CertificateFloorMs && o.Map.Supports(release.Release040) {
+		if issuedMs := observed.Heartbeat.GetCertificateIssuedMs(); next != nil && issuedMs > next.CertificateFloorMs {
 			next = next.CloneVT()
 			next.CertificateFloorMs = issuedMs
 		}
@@ -65,10 +65,13 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 }
 
 // PlanClusterVersion returns the header's cluster version after a change of changedNodes: the newest that
-// all nodes support both before and after it, unless the operator holds the current one.
+// all nodes support both before and after it, unless the operator holds the current one. A hold ends at release.Baseline.
 func PlanClusterVersion(m *cluster.Map, changedNodes []*clusterpb.Node) uint32 {
 	common := m.FindCommonVersion(changedNodes)
-	if m.Supports(common) || m.Settings().HoldClusterVersion {
+	if m.Settings().HoldClusterVersion {
+		common = min(common, release.Baseline)
+	}
+	if common <= m.StoredVersion() {
 		return m.Header.ClusterVersion
 	}
 	return uint32(common)

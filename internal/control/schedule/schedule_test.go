@@ -165,6 +165,7 @@ func TestGrowthEvensOutBytes(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", added), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, initialNodesPerSite, drivesPerNode)
+			m.Map.Settings().RepackGroupWidth = 36 // The writes of this test fill no wide group.
 			m.writeUntilFill(added.initialFill)
 			movedBytes := m.completeGrowth()
 			fillBefore, deviationBefore := m.measureFill()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/controlpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // fillWideGroups adds extents of dataBytes where the allocator puts repacked ones, until the mean drive has that fill.
@@ -37,8 +36,6 @@ func TestWideGroupsFollowGrowthAndFillDrivesEvenly(t *testing.T) {
 		}
 	}
 	m.addNodes(1, 2, testDriveBytes)
-	requireWidths()
-	m.Map.Header.ClusterVersion = uint32(release.Repacking)
 	requireWidths(63)
 	m.fillWideGroups(50e9, 0.7)
 	m.addNodes(11, 2, testDriveBytes)

@@ -6,7 +6,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // clockHistoryInterval is the longest time between two updates of the clock history.
@@ -50,7 +49,7 @@ func (d *stepDetector) compareTime(history *clusterpb.ClockHistory, timeNs int64
 // currentNs is the leader's present cluster time, or zero.
 func (d *stepDetector) planHistory(m *cluster.Map, timeNs, currentNs int64, isHeaderChanging bool) *clusterpb.ClockHistory {
 	current := m.Header.ClockHistory
-	if timeNs == 0 || !m.Supports(release.Release040) {
+	if timeNs == 0 {
 		return current
 	}
 	elapsedMs, isStep := d.compareTime(current, timeNs)

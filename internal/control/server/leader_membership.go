@@ -9,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -31,10 +30,9 @@ func (l *leader) runMembership(ctx context.Context) {
 		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) {
 			header.ContradictedNodes = nodeIDs
 			header.DeletionsSuspendedReason = cmp.Or(reason, header.RecoveryHold)
-			if observation.Map.Supports(release.Release040) { // The new checkpoints supersede the archives of the other history.
-				header.ForkVersion = observation.Map.Version + 1
-				header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
-			}
+			// The new checkpoints supersede the archives of the other history.
+			header.ForkVersion = observation.Map.Version + 1
+			header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
 		}
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)
@@ -44,7 +42,7 @@ func (l *leader) runMembership(ctx context.Context) {
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
-		cluster.ApplyVersionDefaults(header.Settings, release.Version(header.ClusterVersion))
+		cluster.ApplyMissingDefaults(header.Settings)
 		header.ClockHistory = l.timeSource.updateTime(observation.Map, !header.EqualVT(current))
 		if !header.EqualVT(current) {
 			change.Header = header

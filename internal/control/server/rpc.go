@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/pki"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -186,7 +185,7 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 		}
 	}
 	command.BucketIdIncrement = 0
-	if createsBucket(command) && l.getMap().Supports(release.Release040) {
+	if createsBucket(command) {
 		command.BucketIdIncrement = 1 + rand.Uint32N(state.MaxBucketIDIncrement)
 	}
 	allocation := command.GetAllocate()

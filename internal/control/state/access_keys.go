@@ -66,7 +66,7 @@ func CheckScopeBytes(current *cluster.Map, changed []*clusterpb.AccessKey) error
 
 // checkScopes repeats the requester's CheckScopeBytes, which concurrent changes can have outdated.
 func checkScopes(current *cluster.Map, changed []*clusterpb.AccessKey) *controlpb.Result {
-	if err := CheckScopeBytes(current, changed); err != nil && current.Supports(release.Release040) {
+	if err := CheckScopeBytes(current, changed); err != nil && current.StoredVersion() >= release.Release040 {
 		return reject(controlpb.Result_INVALID, "%v", err)
 	}
 	return nil

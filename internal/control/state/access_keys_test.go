@@ -36,7 +36,7 @@ func TestScopesCannotMakeTheMapExceedOneMessage(t *testing.T) {
 	s.expectCode(controlpb.Result_OK, buildKey("second", 2<<20))
 
 	// Replicas of release 0.3.0 have no limit. Above it, keys without scopes and reductions still succeed.
-	s.workingMap.Header.ClusterVersion = uint32(release.LocalParity)
+	s.workingMap.Header.ClusterVersion = uint32(release.Release030)
 	s.expectCode(controlpb.Result_OK, buildKey("second", 6<<20))
 	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
 	s.expectCode(controlpb.Result_OK, buildKey("second", 5<<20))

@@ -12,7 +12,7 @@ import (
 
 func TestDamageOfMissingSlotIsRecordedFromItsClusterVersion(t *testing.T) {
 	slots := erasure.SlotSetOf(4)
-	for version, expected := range map[release.Version]erasure.SlotSet{release.LocalParity: {}, release.Release040: slots} {
+	for version, expected := range map[release.Version]erasure.SlotSet{release.Release030: {}, release.Release040: slots} {
 		s := newSmallStore(t)
 		s.workingMap.Header.ClusterVersion = uint32(version)
 		sealed := s.sealProvisionally(s.execute(buildAllocation(1, 1)).Extents[0].Id, 5)

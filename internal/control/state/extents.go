@@ -40,10 +40,10 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 			GroupGeneration: group.Generation,
 			WriterId:        allocation.WriterId,
 		}
-		if m.workingMap.HasErasurePeriod() {
+		if m.workingMap.HasErasurePeriod() && m.workingMap.StoredVersion() >= release.Release030 {
 			row.ErasedBeforeMs = min(nowMs, cmp.Or(allocation.OldestDataMs, nowMs))
 		}
-		if m.workingMap.Supports(release.Release040) {
+		if m.workingMap.StoredVersion() >= release.Release040 {
 			row.ReservedBytes = allocation.OutputBytes
 		}
 		if err := m.storeExtent(writer, nil, row); err != nil {

@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivepb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // slotHolder is a drive with files of one slot.
@@ -22,9 +21,6 @@ type slotHolder struct {
 // A slot whose drive does not answer, or has deleted only some files, moves only if recovery.NewestGroups shows the complete
 // slot on a drive that has more files of it. The counts alone cannot tell a destination from an earlier source.
 func (m *Machine) restoreLostMoves(writer Writer, counts map[drive.Address][]*drivepb.SlotFileCount, recovery Recovery) error {
-	if !m.workingMap.Supports(release.Release040) {
-		return nil
-	}
 	isListed := map[uint64]bool{}
 	holdersByGroup := map[uint32][]slotHolder{}
 	for address, slotCounts := range counts {

@@ -94,7 +94,7 @@ func checkClusterVersion(current *cluster.Map, change *clusterpb.MapUpdate) *con
 		return nil
 	}
 	next := release.Version(change.Header.ClusterVersion)
-	allowed := release.Range{Oldest: current.ClusterVersion(), Newest: current.FindCommonVersion(change.Nodes)}
+	allowed := release.Range{Oldest: current.StoredVersion(), Newest: current.FindCommonVersion(change.Nodes)}
 	if !allowed.Contains(next) {
 		return reject(controlpb.Result_INVALID, "the cluster version is %d, expected %v", next, allowed)
 	}
@@ -152,7 +152,7 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 // checkBucketBytes never refuses a deletion, a change that adds no bytes, or the record that a committed configuration is applied.
 func checkBucketBytes(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.Result {
 	countBytes := func(bucket *clusterpb.Bucket) int {
-		if !current.Supports(release.Release040) {
+		if current.StoredVersion() < release.Release040 {
 			return bucket.SizeVT()
 		}
 		return bucket.SizeVT() - (&clusterpb.Bucket{AppliedConfigurationVersion: bucket.GetAppliedConfigurationVersion()}).SizeVT()

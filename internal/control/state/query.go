@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -188,7 +187,7 @@ func (l Lister) listUnassessedExtents(groupID uint32, afterID uint64) (extentIDs
 	found, err := l.hasClass(groupID, func(class *clusterpb.ExtentClass) bool {
 		return isUnassessed(class.State, class.RepackReason, class.RecordBytes, class.Unrecoverable)
 	})
-	if !found || !l.Map.Supports(release.Repacking) {
+	if !found {
 		return nil, err
 	}
 	err = scanGroup(l.Reader, groupID, afterID, func(row *clusterpb.Extent) error {

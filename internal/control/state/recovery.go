@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivepb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -151,7 +150,7 @@ func (m *Machine) restoreLostExtents(writer Writer, recovery Recovery, epoch uin
 func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string) {
 	header.RecoveryIncarnation = incarnation
 	header.RecoveryHold = hold
-	header.HasUnreconciledBuckets = release.Version(header.ClusterVersion) >= release.Release040
+	header.HasUnreconciledBuckets = true
 	header.CompletedErasureMs = 0
 	header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, hold)
 	header.CollectableEpoch = header.Epoch

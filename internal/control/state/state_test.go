@@ -265,7 +265,7 @@ func TestBucketLimitAdmitsTheAppliedConfigurationVersion(t *testing.T) {
 		return buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
 	}
 	recordApplication := func(bucket *clusterpb.Bucket) { bucket.AppliedConfigurationVersion = 1 << 40 }
-	s.workingMap.Header.ClusterVersion = uint32(release.LocalParity) // Replicas of release 0.3.0 refuse it.
+	s.workingMap.Header.ClusterVersion = uint32(release.Release030) // Replicas of release 0.3.0 refuse it.
 	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, modifyBucket(recordApplication))
 	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
 	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, modifyBucket(func(bucket *clusterpb.Bucket) { bucket.ConfigurationVersion = 1 << 40 }))
@@ -381,7 +381,8 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs/8*7
 	}
 	needsCompaction := row.RecordBytes > 0 && 100*row.GarbageBytes >= uint64(settings.CompactionGarbagePercent)*row.RecordBytes
-	return isCollectable && (isSealed && (isTwoSite || needsCompaction || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||
+	isUnassessed := row.RepackReason == clusterpb.RepackReason_UNASSESSED && row.RecordBytes > 0 && !row.Unrecoverable
+	return isCollectable && (isSealed && (isTwoSite || needsCompaction || isUnassessed || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||
 		row.State == clusterpb.Extent_QUARANTINED && s.nowMs-row.QuarantinedMs >= settings.QuarantinePeriodMs)
 }
 

@@ -32,7 +32,7 @@ type ShardRequest struct {
 	BlockCount      uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`                  // Of a read, or of the file after a trim. A write has the syncedEnd of Client.Append here.
 	Generation      uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                                    // The extent's group generation, for an append or a fence; optional for a trim.
 	PrefersLatency  bool                   `protobuf:"varint,8,opt,name=prefers_latency,json=prefersLatency,proto3" json:"prefers_latency,omitempty"`      // Of an append: the node may spend processor time to answer sooner.
-	IsExtentDeleted bool                   `protobuf:"varint,9,opt,name=is_extent_deleted,json=isExtentDeleted,proto3" json:"is_extent_deleted,omitempty"` // Of a trim: later writes to the extent are refused. It needs release.Release040.
+	IsExtentDeleted bool                   `protobuf:"varint,9,opt,name=is_extent_deleted,json=isExtentDeleted,proto3" json:"is_extent_deleted,omitempty"` // Of a trim: later writes to the extent are refused.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -232,7 +232,7 @@ type GroupRequest struct {
 	DriveId    uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
 	GroupId    uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// A fence succeeds only once the node's map has the generation too. It needs release.Release040.
+	// A fence succeeds only once the node's map has the generation too.
 	RequiresMap   bool `protobuf:"varint,4,opt,name=requires_map,json=requiresMap,proto3" json:"requires_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,7 +33,7 @@ type Inventory struct {
 	Shards map[uint64][]drive.Shard
 	// DriveIDs holds the drives that were listed.
 	DriveIDs map[uint64]bool
-	// SlotFileCounts has an entry for each listed drive. It needs release.Release040.
+	// SlotFileCounts has an entry for each listed drive.
 	SlotFileCounts map[drive.Address][]*drivepb.SlotFileCount
 }
 

@@ -88,7 +88,7 @@ func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
 }
 
 // SetOldestDataTime declares that the following messages can hold objects that were deleted since the cluster time
-// timeMs. They go to an extent that a later erasure covers. It needs release.Release040.
+// timeMs. They go to an extent that a later erasure covers.
 func (w *Writer) SetOldestDataTime(timeMs int64) {
 	w.oldestDataMs = timeMs
 	if w.current != nil && w.current.row.ErasedBeforeMs > timeMs {

@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -79,10 +78,9 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 		}
 	}
 	seal, partial, waitErr := a.findSeal(ctx, cluster.Seal{})
-	if waitErr != nil && (!seal.IsProvisional || !clusterMap.Supports(release.ProvisionalSeals)) {
+	if waitErr != nil && !seal.IsProvisional {
 		return nil, waitErr
 	}
-	seal.MayBeLost = seal.MayBeLost && clusterMap.Supports(release.Release040)
 	a.completeStripes(ctx, seal, partial)
 	if row, err = a.recordSeal(ctx, seal); err == nil && row.State == clusterpb.Extent_OPEN {
 		return nil, waitErr

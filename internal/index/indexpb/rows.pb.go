@@ -89,15 +89,15 @@ type Object struct {
 	UploadId          []byte                 `protobuf:"bytes,12,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // CompleteUpload sets it.
 	Parts             []*ObjectPart          `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
 	MetadataVersionId uint64                 `protobuf:"fixed64,14,opt,name=metadata_version_id,json=metadataVersionId,proto3" json:"metadata_version_id,omitempty"` // Zero until a copy onto itself replaces the metadata; then random.
-	// The next fields need release.Versioning. The range sets version_number and has_version_id.
+	// The range sets version_number and has_version_id.
 	Tags           []*clusterpb.Tag `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	VersionNumber  uint64           `protobuf:"varint,21,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // Orders the versions of a key. Zero if written before versioning was configured.
 	HasVersionId   bool             `protobuf:"varint,22,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"`  // version_id is the S3 version ID. Otherwise this is the key's null version.
 	IsDeleteMarker bool             `protobuf:"varint,23,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	// If this null version replaced a current one in a suspended bucket, the modified_ms of the first in that series.
-	// The range sets it. Needs release.Release040.
+	// The range sets it.
 	FirstModifiedMs int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
-	// An earlier object of the key may have been served with this second long after it. The range sets it. Needs release.Release040.
+	// An earlier object of the key may have been served with this second long after it. The range sets it.
 	HasProvisionalTime bool `protobuf:"varint,31,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -813,7 +813,7 @@ type TimeFloor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
-	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Needs release.Release040.
+	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

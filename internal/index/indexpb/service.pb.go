@@ -47,7 +47,7 @@ const (
 	Status_DELETED_MARKER       Status = 22
 	Status_BUCKET_VERSIONED     Status = 23 // The mutation had no effect, because it lacks the new version that the bucket requires.
 	Status_STALE_CONFIGURATION  Status = 24
-	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space. Needs release.UsageReports.
+	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space.
 )
 
 // Enum value maps for Status.
@@ -141,7 +141,7 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
-	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version of an object with a provisional time, and a time from after its commit. Needs release.Release040.
+	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version of an object with a provisional time, and a time from after its commit.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -470,8 +470,8 @@ type Mutation struct {
 	Arguments             *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                                                          // Absent from an unconditional PUT or DELETE.
 	Retry                 bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                                                 // The mutation was delayed or sent before, so it is backlog and not new load.
 	Ambiguous             bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                                                         // An earlier attempt has an unknown outcome, which a refusal would not resolve.
-	KeepsNoncurrentAge    bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"`          // A new null version may get Object.first_modified_ms. Needs release.Release040.
-	TracksProvisionalTime bool                   `protobuf:"varint,14,opt,name=tracks_provisional_time,json=tracksProvisionalTime,proto3" json:"tracks_provisional_time,omitempty"` // It may set Object.has_provisional_time or TimeFloor.has_deletion. Needs release.Release040.
+	KeepsNoncurrentAge    bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"`          // A new null version may get Object.first_modified_ms.
+	TracksProvisionalTime bool                   `protobuf:"varint,14,opt,name=tracks_provisional_time,json=tracksProvisionalTime,proto3" json:"tracks_provisional_time,omitempty"` // It may set Object.has_provisional_time or TimeFloor.has_deletion.
 	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -593,23 +593,22 @@ type Arguments struct {
 	Parts      []*PartVersion         `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	VersionId  uint64                 `protobuf:"fixed64,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The logs of earlier releases have these two fields in place of relocations.
-	OldLocator    *clusterpb.Locator   `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
-	NewLocator    *clusterpb.Locator   `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
-	Marker        *BucketMarker        `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
-	SplitKeys     [][]byte             `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
-	SplitReason   SplitRecord_Reason   `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
-	CellId        uint32               `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	IfVersion     *ObjectVersion       `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	Relocations   []*Relocation        `protobuf:"bytes,30,rep,name=relocations,proto3" json:"relocations,omitempty"`
-	Selector      *VersionSelector     `protobuf:"bytes,40,opt,name=selector,proto3" json:"selector,omitempty"` // Absent for the current version.
-	Tags          []*clusterpb.Tag     `protobuf:"bytes,41,rep,name=tags,proto3" json:"tags,omitempty"`
-	Configuration *BucketConfiguration `protobuf:"bytes,42,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	Expiry        *Expiry              `protobuf:"bytes,43,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	// The remaining fields need release.Release040.
-	IfNullVersion              *ObjectVersion `protobuf:"bytes,50,opt,name=if_null_version,json=ifNullVersion,proto3" json:"if_null_version,omitempty"`                                           // As if_version, for the key's null version, which need not be current.
-	KeepsNoncurrentNullVersion bool           `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
-	ExpectsVersionId           *bool          `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
-	UploadRowLimit             uint32         `protobuf:"varint,70,opt,name=upload_row_limit,json=uploadRowLimit,proto3" json:"upload_row_limit,omitempty"`                                       // Unless zero, FINISH_BUCKET_DELETION drops no further upload after this many rows.
+	OldLocator                 *clusterpb.Locator   `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
+	NewLocator                 *clusterpb.Locator   `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	Marker                     *BucketMarker        `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
+	SplitKeys                  [][]byte             `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
+	SplitReason                SplitRecord_Reason   `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
+	CellId                     uint32               `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	IfVersion                  *ObjectVersion       `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	Relocations                []*Relocation        `protobuf:"bytes,30,rep,name=relocations,proto3" json:"relocations,omitempty"`
+	Selector                   *VersionSelector     `protobuf:"bytes,40,opt,name=selector,proto3" json:"selector,omitempty"` // Absent for the current version.
+	Tags                       []*clusterpb.Tag     `protobuf:"bytes,41,rep,name=tags,proto3" json:"tags,omitempty"`
+	Configuration              *BucketConfiguration `protobuf:"bytes,42,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Expiry                     *Expiry              `protobuf:"bytes,43,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	IfNullVersion              *ObjectVersion       `protobuf:"bytes,50,opt,name=if_null_version,json=ifNullVersion,proto3" json:"if_null_version,omitempty"`                                           // As if_version, for the key's null version, which need not be current.
+	KeepsNoncurrentNullVersion bool                 `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
+	ExpectsVersionId           *bool                `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
+	UploadRowLimit             uint32               `protobuf:"varint,70,opt,name=upload_row_limit,json=uploadRowLimit,proto3" json:"upload_row_limit,omitempty"`                                       // Unless zero, FINISH_BUCKET_DELETION drops no further upload after this many rows.
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -933,7 +932,7 @@ type Relocation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OldLocators []*clusterpb.Locator   `protobuf:"bytes,1,rep,name=old_locators,json=oldLocators,proto3" json:"old_locators,omitempty"`
 	NewLocator  *clusterpb.Locator     `protobuf:"bytes,2,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
-	// Unless zero, the version that is tried before all rows of the key are searched. It needs release.Release040.
+	// Unless zero, the version that is tried before all rows of the key are searched.
 	VersionId     uint64 `protobuf:"fixed64,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1244,8 +1243,8 @@ type Read struct {
 	NeedsHistory          bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
 	IncludesLocators      bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
 	IncludesTags          bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
-	KeepsKeysWhole        bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows. Needs release.Release040.
-	IncludesConfiguration bool    `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE. Needs release.Release040.
+	KeepsKeysWhole        bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows.
+	IncludesConfiguration bool    `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -2275,7 +2274,7 @@ type RangeStatus struct {
 	Splits                  []*SplitRecord         `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                                     // The latest splits of this range and its ancestors, oldest first.
 	ReporterNodeId          uint32                 `protobuf:"varint,9,opt,name=reporter_node_id,json=reporterNodeId,proto3" json:"reporter_node_id,omitempty"`
 	VoterNodeIds            []uint32               `protobuf:"varint,20,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"` // The replicas of the route that vote.
-	HotPrefixes             []*HotPrefix           `protobuf:"bytes,30,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`              // Needs release.UsageReports.
+	HotPrefixes             []*HotPrefix           `protobuf:"bytes,30,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`              //
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }

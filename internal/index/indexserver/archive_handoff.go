@@ -4,17 +4,14 @@ import (
 	"maps"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // archiveHandoffTicks exceeds the spread of the times at which the stores lose and regain control in its election.
 const archiveHandoffTicks = 5
 
-// cannotArchive reports whether this store's change log stops once its extent is sealed. Stores of release 0.3.0
-// do not report that. A store without a map knows no cluster version, and has no extent at all.
+// cannotArchive reports whether this store's change log stops once its extent is sealed.
 func (s *Server) cannotArchive() bool {
-	m := s.config.Source.Map()
-	return s.config.Observer != nil && !s.config.Observer.CanArchive() && (m.Version == 0 || m.Supports(release.Release040))
+	return s.config.Observer != nil && !s.config.Observer.CanArchive()
 }
 
 // handOffUnarchivableRanges runs at every tick. A store that cannot archive gives its ranges to voters that can.

@@ -2,7 +2,6 @@ package indexserver
 
 import (
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -44,9 +43,6 @@ func (s *Server) checkSpace() {
 
 // markStoreFull gives a final status to the mutations at indexes that a full range refuses.
 func (s *Server) markStoreFull(mutations []*indexpb.Mutation, indexes []int, response *indexpb.Response) {
-	if !s.config.Source.Map().Supports(release.UsageReports) {
-		return
-	}
 	for _, i := range indexes {
 		if addsData(mutations[i].Kind) && !mutations[i].Ambiguous {
 			response.Results[i].Status = indexpb.Status_STORE_FULL

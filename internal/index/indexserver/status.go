@@ -5,7 +5,6 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -36,9 +35,7 @@ func (s *Server) addLoadStatus(descriptor *replication.Descriptor, status *index
 		var rates rangeRates
 		rates, status.SplitBlockedReason = active.describe()
 		status.OfferedWritesPerSecond, status.AdmittedWritesPerSecond, status.ReadsPerSecond = rates.offered, rates.admitted, rates.reads
-		if s.config.Source.Map().Supports(release.UsageReports) {
-			status.HotPrefixes = findHotPrefixes(active.listSampledKeys())
-		}
+		status.HotPrefixes = findHotPrefixes(active.listSampledKeys())
 	}
 }
 

@@ -86,9 +86,7 @@ func (t *tracker) dropBatchesLocked(g *group, count int) {
 		if t.exemptBatch == batch {
 			t.exemptBatch = nil
 		}
-		if t.isDurable {
-			t.writes.Records[batch.recordID] = nil
-		}
+		t.writes.Records[batch.recordID] = nil
 	}
 	g.bufferStart = g.pending[count-1].Position
 	g.pending = slices.Clone(g.pending[count:])
@@ -155,23 +153,10 @@ func (t *tracker) addBatch(descriptor *replication.Descriptor, index uint64, cha
 	batch := t.newBatchLocked(changes)
 	isBuffered := t.appendBatchLocked(g, batch)
 	t.enforceLimitLocked()
-	if !isBuffered || !t.isDurable {
+	if !isBuffered {
 		return replication.Record{}
 	}
 	return replication.Record{ID: batch.recordID, Value: batch.ChangeBatch}
-}
-
-// enableDurability starts to store the buffer.
-func (t *tracker) enableDurability() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isDurable {
-		return
-	}
-	t.isDurable = true
-	for _, g := range t.groups {
-		t.storeBatchesLocked(g)
-	}
 }
 
 func (t *tracker) storeBatchesLocked(g *group) {
@@ -182,9 +167,7 @@ func (t *tracker) storeBatchesLocked(g *group) {
 
 func (t *tracker) makeNoteLocked(g *group) *backuppb.Coverage {
 	note := g.coverage.CloneVT()
-	if t.isDurable {
-		note.Buffer = &backuppb.Buffer{Span: g.span, Start: g.bufferStart, EvictedMs: g.evictedMs}
-	}
+	note.Buffer = &backuppb.Buffer{Span: g.span, Start: g.bufferStart, EvictedMs: g.evictedMs}
 	return note
 }
 
@@ -261,7 +244,6 @@ func (t *tracker) loadNotesLocked(values map[uint64][]byte) (map[uint64]*backupp
 			return nil, fmt.Errorf("decode the note of group %d: %w", groupID, err)
 		}
 		notes[groupID] = note
-		t.isDurable = t.isDurable || note.Buffer != nil
 		t.writes.Notes[groupID] = nil
 	}
 	return notes, nil
@@ -289,7 +271,7 @@ func (t *tracker) ExportState(groupID uint64) iter.Seq[[]byte] {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	g := t.groups[groupID]
-	if g == nil || !t.isDurable {
+	if g == nil {
 		return slices.Values([][]byte{})
 	}
 	note := t.makeNoteLocked(g)
@@ -308,9 +290,6 @@ func (t *tracker) ExportState(groupID uint64) iter.Seq[[]byte] {
 
 // importState replaces the buffer of the group of descriptor by the parts that ExportState has returned.
 func (t *tracker) importState(descriptor *replication.Descriptor, appliedIndex uint64, parts [][]byte) error {
-	if len(parts) > 0 {
-		t.enableDurability()
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.groups[descriptor.GroupId]

@@ -15,7 +15,6 @@ func TestChildOfASplitKeepsTheStoredBatchesOfItsParent(t *testing.T) {
 	left := makeDescriptor(1, 2, "", "g")
 	child := makeDescriptor(2, 2, "g", "")
 	original := newCheckpointedTracker(parent, 1<<20)
-	original.enableDurability()
 	rows := original.takeWrites()
 	record := original.addBatch(parent, 2, makeBatch([]byte("unlogged"), time.Now().Add(-time.Hour).UnixMilli()))
 	rows.Records[record.ID] = encodeMessage(original.groups[1].pending[0])

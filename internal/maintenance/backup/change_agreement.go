@@ -63,10 +63,6 @@ func (t *tracker) addCandidate(descriptor *replication.Descriptor, digest replic
 	}
 	g = t.findGroupLocked(descriptor, digest.Index)
 	added := candidate{position: makePosition(descriptor, digest.Index), digest: digest.Value, completeMs: completeMs}
-	if !t.isDurable {
-		g.agreed = candidate{position: added.position}
-		return nil
-	}
 	g.lacksChangeDigest = digest.Value == 0
 	g.candidates = append(g.candidates[max(len(g.candidates)+1-maxCandidates, 0):], added)
 	g.acceptCandidates(g.agreed.position)

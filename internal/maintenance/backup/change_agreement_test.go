@@ -43,7 +43,6 @@ func TestDigestPollNeedsAQuorumOrTwoSitesWithoutAMismatch(t *testing.T) {
 func TestLeaderWritesAndCoversOnlyAgreedEntries(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1<<20)
-	leader.enableDurability()
 	leader.addBatch(descriptor, 2, makeBatch([]byte("first"), 0))
 	leader.addBatch(descriptor, 4, makeBatch([]byte("second"), 0))
 	leader.updateReplicas([]replication.ReplicaStatus{{Descriptor: descriptor, AppliedIndex: 6, IsLeader: true, IsVerified: true}})
@@ -72,7 +71,6 @@ func TestLeaderWritesAndCoversOnlyAgreedEntries(t *testing.T) {
 func TestGroupWithoutAChangeDigestNeedsACheckpoint(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1<<20)
-	leader.enableDurability()
 	leader.addCandidate(descriptor, replication.ChangeDigest{Index: 2}, 0)
 	if !leader.groups[1].lacksChangeDigest {
 		t.Error("no checkpoint is due")

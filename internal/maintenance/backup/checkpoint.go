@@ -17,7 +17,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -152,13 +151,10 @@ func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
 func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
 	startTime := time.Now()
 	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
-	writeRows := s.writeAgreedRows
-	if clusterMap := s.config.Source.Map(); clusterMap.Supports(release.Release040) {
-		manifest.MapVersion, manifest.ForkVersion = clusterMap.Version, clusterMap.Header.ForkVersion
-	} else {
-		writeRows = s.writeLocalRows
-	}
-	if err := writeRows(ctx, host, groupID, manifest); err != nil {
+	clusterMap := s.config.Source.Map()
+	manifest.MapVersion = clusterMap.Version
+	manifest.ForkVersion = clusterMap.Header.ForkVersion
+	if err := s.writeAgreedRows(ctx, host, groupID, manifest); err != nil {
 		return err
 	}
 	manifest.Leadership = s.describeLeadership(host, groupID)
@@ -169,17 +165,6 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	s.config.Cipher.recordCheckpoint(startTime)
 	s.publishCoverage(&backuppb.Coverage{GroupId: groupID, Generation: manifest.Position.Generation, Checkpoint: manifest.Position, CheckpointMs: manifest.StartMs})
 	return nil
-}
-
-// writeLocalRows is writeAgreedRows for a cluster whose version has no markers.
-func (s *Service) writeLocalRows(ctx context.Context, host *replication.Host, groupID uint64, manifest *backuppb.Manifest) error {
-	view, err := host.Read(ctx, groupID)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	_, err = s.writeRows(ctx, view, manifest)
-	return err
 }
 
 // writeRows stores the rows of view, describes them in manifest, and returns their digest.

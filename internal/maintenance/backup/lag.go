@@ -50,12 +50,9 @@ func (t *tracker) measureGroupLags() map[uint64]time.Duration {
 				lags[groupID] = max(lags[groupID], now.Sub(time.UnixMilli(clusterMs)))
 			}
 		}
-		// A gap begins at the checkpoint at the earliest. Without stored buffers, every restart causes one without a time.
+		// A gap begins at the checkpoint at the earliest.
 		addGap := func(startMs int64) {
-			if startMs != 0 || t.isDurable {
-				startMs = max(startMs, cluster.DiscardFutureTime(g.coverage.CheckpointMs, now.UnixMilli()))
-			}
-			addAge(g.gapTime, startMs)
+			addAge(g.gapTime, max(startMs, cluster.DiscardFutureTime(g.coverage.CheckpointMs, now.UnixMilli())))
 		}
 		if len(g.pending) > 0 {
 			addAge(g.pending[0].observedTime, g.pending[0].TimeMs)

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
 // describeLeadership returns the last leadership of the local replica of groupID, or nil.
 func (s *Service) describeLeadership(host *replication.Host, groupID uint64) *backuppb.Leadership {
 	leadership := host.GetLeadership(groupID)
-	if leadership == nil || !s.config.Source.Map().Supports(release.Release040) {
+	if leadership == nil {
 		return nil
 	}
 	described := &backuppb.Leadership{
@@ -33,7 +32,7 @@ func (s *Service) describeLeadership(host *replication.Host, groupID uint64) *ba
 // leader. Its log would omit the changes up to their positions.
 func (s *Service) removeUnverifiedCoverage(statements []*backuppb.Coverage) []*backuppb.Coverage {
 	host := s.runningHost.Load()
-	if host == nil || !s.config.Source.Map().Supports(release.Release040) {
+	if host == nil {
 		return statements
 	}
 	return slices.DeleteFunc(statements, func(statement *backuppb.Coverage) bool {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -28,17 +27,11 @@ func (s *Service) Open(host *replication.Host) error {
 func (s *Service) storeBuffer(host *replication.Host) error {
 	s.storeSemaphore <- struct{}{}
 	defer func() { <-s.storeSemaphore }()
-	if s.config.Source.Map().Supports(release.Release040) {
-		s.enableDurability()
-	}
 	return host.WriteObserverRows(s.takeWrites())
 }
 
 // ReadProposalTimeMs implements replication.ChangeObserver.
 func (s *Service) ReadProposalTimeMs() int64 {
-	if !s.config.Source.Map().Supports(release.Release040) {
-		return 0
-	}
 	return s.config.Clock.Now().UnixMilli()
 }
 
@@ -70,9 +63,6 @@ func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint6
 
 // ObserveCreation implements replication.ChangeObserver. The first snapshots of the group carry its buffer.
 func (s *Service) ObserveCreation(descriptor *replication.Descriptor, appliedIndex uint64) {
-	if s.config.Source.Map().Supports(release.Release040) {
-		s.enableDurability()
-	}
 	s.tracker.ObserveCreation(descriptor, appliedIndex)
 }
 

@@ -21,7 +21,6 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -36,7 +35,6 @@ func RequestCheckpoints(ctx context.Context, client *controlclient.Client) error
 }
 
 // RecordFork requests checkpoints that supersede all earlier checkpoints and change sets, whatever their positions.
-// It needs release.Release040.
 func RecordFork(ctx context.Context, client *controlclient.Client) error {
 	return requestCheckpoints(ctx, client, true)
 }
@@ -47,9 +45,6 @@ func requestCheckpoints(ctx context.Context, client *controlclient.Client, isFor
 		return err
 	}
 	return client.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		if !m.Supports(release.MetadataRecovery) {
-			return nil, nil
-		}
 		header := m.Header.CloneVT()
 		header.CheckpointRequestedMs = now.UnixMilli()
 		if isFork {
@@ -98,7 +93,7 @@ func (r *retention) runIfDue(ctx context.Context) error {
 	var forkErr error
 	// For the quarantine period, an operator can still return to the first history, so its archives stay.
 	settledMs := nowMs - clusterMap.Settings().QuarantinePeriodMs
-	if clusterMap.Supports(release.Release040) && hasUnrecordedFork(manifests, rows, clusterMap.Header.ForkVersion, settledMs) {
+	if hasUnrecordedFork(manifests, rows, clusterMap.Header.ForkVersion, settledMs) {
 		forkErr = r.config.RecordFork(ctx)
 	}
 	return errors.Join(readErr, forkErr, r.retireExtents(ctx, rows, findHorizon(manifests, rows)))

@@ -15,7 +15,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -169,7 +168,7 @@ func (s *Service) repeatStep(ctx context.Context, task string, requests <-chan s
 			return
 		}
 		clusterMap := s.config.Source.Map()
-		if !clusterMap.Supports(release.MetadataRecovery) || len(clusterMap.Groups) == 0 || !s.config.Clock.IsTimeKnown() {
+		if len(clusterMap.Groups) == 0 || !s.config.Clock.IsTimeKnown() {
 			continue
 		}
 		err := step()
@@ -236,9 +235,7 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 		oldestMs = min(oldestMs, batch.TimeMs)
 	}
 	s.setOldestDataTime(oldestMs, s.logWriter)
-	if clusterMap := s.config.Source.Map(); clusterMap.Supports(release.Release040) {
-		write.set.MapVersion = clusterMap.Version
-	}
+	write.set.MapVersion = s.config.Source.Map().Version
 	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err
@@ -251,9 +248,6 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 
 // setOldestDataTime makes an erasure that began after timeMs cover the next messages of writers.
 func (s *Service) setOldestDataTime(timeMs int64, writers ...*archive.Writer) {
-	if !s.config.Source.Map().Supports(release.Release040) {
-		return
-	}
 	for _, writer := range writers {
 		writer.SetOldestDataTime(timeMs)
 	}

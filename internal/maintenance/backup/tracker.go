@@ -65,9 +65,7 @@ type tracker struct {
 
 // trackerState belongs to one run of one store.
 type trackerState struct {
-	storeID uint64
-	// isDurable reports that the cluster is known to support release.Release040.
-	isDurable     bool
+	storeID       uint64
 	groups        map[uint64]*group
 	bufferedBytes int
 	lastRecordID  uint64
@@ -225,10 +223,6 @@ func (t *tracker) updateReplicas(statuses []replication.ReplicaStatus) {
 		g.isLeader = status.IsLeader && status.IsVerified
 		g.applied = makePosition(status.Descriptor, status.AppliedIndex)
 		t.dropArchivedBatchesLocked(g)
-		if !t.isDurable { // Replicas of 0.3.0 compare no changes.
-			g.agreed = candidate{position: g.applied}
-			t.coverEntriesWithoutChangesLocked(g)
-		}
 		switch {
 		case !g.isLeader || !g.hasGap() && !g.lacksChanges():
 			g.gapTime = time.Time{}
@@ -275,7 +269,7 @@ func (t *tracker) needsLink(g *group) bool {
 	if g.hasUnarchivedChanges() {
 		return g.isLeader || g.isSurvivor
 	}
-	return g.isLeader && (g.hasUnlinkedGap() || t.isDurable && time.Since(g.linkTime) >= IdleLinkInterval)
+	return g.isLeader && (g.hasUnlinkedGap() || time.Since(g.linkTime) >= IdleLinkInterval)
 }
 
 // selectGroups returns the IDs of the groups that match. The oldest checkpoint, which retains the most extents, is first.
@@ -326,10 +320,7 @@ type logWrite struct {
 func (t *tracker) planLogWrite() logWrite {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	write := logWrite{set: &backuppb.ChangeSet{}, leaderLinks: map[uint64]*backuppb.Link{}}
-	if t.isDurable {
-		write.set.StoreId = t.storeID
-	}
+	write := logWrite{set: &backuppb.ChangeSet{StoreId: t.storeID}, leaderLinks: map[uint64]*backuppb.Link{}}
 	isIncluded := map[*pendingBatch]bool{}
 	for _, g := range t.groups {
 		if g.isSurvivor { // Its rows become the group's state, so its changes need no agreement.

@@ -53,6 +53,7 @@ func TestNewLeaderWritesWhatItsPredecessorDidNot(t *testing.T) {
 	if len(set.Batches) != 1 || string(set.Batches[0].Changes) != "unlogged" || set.Links[0].Previous.Index != 2 || second.countGaps() > 0 {
 		t.Errorf("the new leader wrote {%v} with %d gaps, expected only entry 3", set, second.countGaps())
 	}
+	second.groups[descriptor.GroupId].linkTime = time.Now() // No link of an idle group is due.
 	if set, _ := second.writeAsLeader(5, descriptor); set.SizeVT() > 0 || second.bufferedBytes > 0 {
 		t.Errorf("an idle group wrote {%v} and buffers %d bytes", set, second.bufferedBytes)
 	}
@@ -126,8 +127,6 @@ func TestFollowerReleasesABatchThatEndsWithEntriesWithoutChanges(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1<<20)
 	follower := newCheckpointedTracker(descriptor, 1<<20)
-	leader.enableDurability()
-	follower.enableDurability()
 	leader.addBatch(descriptor, 2, makeBatch([]byte("change"), 0))
 	follower.addBatch(descriptor, 3, makeBatch([]byte("change"), 0))
 	leader.writeAsLeader(3, descriptor)
@@ -141,7 +140,6 @@ func TestFollowerReleasesABatchThatEndsWithEntriesWithoutChanges(t *testing.T) {
 func TestGapWithoutATimeBeginsAtTheCheckpoint(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1<<20)
-	leader.enableDurability()
 	leader.mergeCoverage(&backuppb.Coverage{GroupId: 1, Checkpoint: makePosition(descriptor, 2), CheckpointMs: time.Now().Add(-time.Hour).UnixMilli()})
 	if err := leader.importState(descriptor, 5, nil); err != nil { // The snapshot has no buffer.
 		t.Fatal(err)
@@ -170,7 +168,6 @@ func TestCheckpointsAdvanceTheRecoveryPointDuringAnOverflow(t *testing.T) {
 func TestCheckpointWaitsForTheLinkThatShowsAGap(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1000)
-	leader.enableDurability()
 	leader.writeAsLeader(1, descriptor)
 	requireLogged := func(step string, expected bool) {
 		t.Helper()
@@ -192,7 +189,6 @@ func TestCheckpointWaitsForTheLinkThatShowsAGap(t *testing.T) {
 func TestLinkAfterAGapHasNoTimeBeforeTheLostChanges(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1000)
-	leader.enableDurability()
 	leader.writeAsLeader(1, descriptor)
 	leader.addCandidate(descriptor, replication.ChangeDigest{Index: 1, Value: 1}, 1000)
 	leader.addBatch(descriptor, 2, makeBatch(make([]byte, 1000), 1500))

@@ -18,7 +18,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const epoch = 1
@@ -45,7 +44,6 @@ type fixture struct {
 func runFixture(t *testing.T, rule *clusterpb.LifecycleRule, days []uint64, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		stores := indextest.New(t, indextest.Options{})
-		stores.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Versioning) })
 		client, _ := stores.NewClient(nil)
 		runner := maintenance.NewRunner(maintenance.Dependencies{
 			Source: stores.Source, Table: discardingTable{}, Index: client, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler),

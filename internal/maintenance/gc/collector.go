@@ -34,7 +34,6 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // Crash and pause points of collection.
@@ -127,7 +126,7 @@ func (c *collector) isWaitingForRewrite(row *clusterpb.Extent) bool {
 	isMeasured := row.State == clusterpb.Extent_SEALED && row.GarbageBytes < row.RecordBytes && 0 <= ageMs && ageMs < clusterMap.Settings().AuditPeriodMs
 	// New garbage can turn a re-encoding into a compaction, which may use the reserve.
 	hasFinalReason := row.RepackReason == clusterpb.RepackReason_COMPACT || cluster.IsUrgent(row.RepackReason) && !repack.IsSparse(row, clusterMap.Settings())
-	return isMeasured && (hasFinalReason || !clusterMap.Supports(release.Repacking))
+	return isMeasured && hasFinalReason
 }
 
 func (c *collector) collectExtent(ctx context.Context, extentID uint64) error {

@@ -125,7 +125,7 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	deleteFile := func(slot int, driveID uint64) {
 		if clusterMap.IsDriveOnline(driveID) {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
-			deletions.Go(func() error { return c.config.Drives.DeleteFinally(ctx, clusterMap, shard) })
+			deletions.Go(func() error { return c.config.Drives.DeleteFinally(ctx, shard) })
 		}
 	}
 	for slot, driveID := range state.Group.DriveIds {

@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // lookupBatchSize is the number of records that are looked up in the index together.
@@ -51,7 +50,7 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 		if current.GarbageBytes == 0 && measured.referencedBytes > 0 && measured.startedMs != 0 && c.Source.Map().HasErasurePeriod() {
 			current.ErasedBeforeMs = measured.startedMs
 		}
-		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && clusterMap.Supports(release.Repacking) {
+		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 {
 			switch {
 			case row.Unrecoverable && current.Unrecoverable: // Health reports an assessed extent as lost data.
 				current.RepackReason = clusterpb.RepackReason_NONE

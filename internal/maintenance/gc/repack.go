@@ -14,7 +14,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -38,9 +37,6 @@ type repacker struct {
 // repackDueExtents keeps the reasons independent, because each may use different space. Each has its own candidates
 // and output limit, and a failure ends the round only for its reason.
 func (r *repacker) repackDueExtents(ctx context.Context) error {
-	if !r.Source.Map().Supports(release.Repacking) {
-		return nil
-	}
 	rows, err := r.listCandidates(ctx)
 	if err != nil {
 		return err
@@ -74,9 +70,7 @@ func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, err
 	if err != nil || len(rows) < query.Limit {
 		return rows, err
 	}
-	if clusterMap.Supports(release.Release040) {
-		query.Filter = cluster.UrgentRepackableExtents
-	}
+	query.Filter = cluster.UrgentRepackableExtents
 	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return cluster.IsUrgent(row.RepackReason) })
 	rowCounts := map[clusterpb.RepackReason]int{}
 	err = cluster.VisitExtentsWithTimeout(ctx, r.Table, query, maintenance.CallTimeout, func(row *clusterpb.Extent) error {

@@ -174,7 +174,7 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	if err := s.config.Drives.DeleteFinally(ctx, s.Source.Map(), shard); err != nil {
+	if err := s.config.Drives.DeleteFinally(ctx, shard); err != nil {
 		return err
 	}
 	s.metrics.strayFiles.Inc()

@@ -15,12 +15,11 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // buildMap returns a map with one healthy group of each width, with IDs from 1.
 func buildMap(t *testing.T, widths ...int) *cluster.Map {
-	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings(), ClusterVersion: uint32(release.Repacking)}}
+	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings()}}
 	for index, width := range widths {
 		group := &clusterpb.Group{Id: uint32(index + 1)}
 		for range width {
@@ -97,12 +96,11 @@ func TestPlanAllocation(t *testing.T) {
 		modify   func(*cluster.Map)
 		expected [3]int // The widths for packing, re-encoding and compaction; zero is a pause.
 	}{
-		"healthy":       {func(*cluster.Map) {}, [3]int{63, 63, 63}},
-		"move":          {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
-		"rebuild":       {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
-		"failed drive":  {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
-		"setting":       {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
-		"older version": {func(m *cluster.Map) { m.Header.ClusterVersion = uint32(release.Baseline) }, [3]int{}},
+		"healthy":      {func(*cluster.Map) {}, [3]int{63, 63, 63}},
+		"move":         {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
+		"rebuild":      {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
+		"failed drive": {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
+		"setting":      {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
 		"full drives": {func(m *cluster.Map) {
 			m.Drives[0].Full = true
 			m.Drives[firstWideDrive].Full = true

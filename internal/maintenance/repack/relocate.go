@@ -14,7 +14,6 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -70,9 +69,7 @@ func (r *Rewriter) relocateBatch(ctx context.Context, records []*outputRecord, e
 	byKey := map[index.Key][]*indexpb.Relocation{}
 	for _, record := range records {
 		relocation := &indexpb.Relocation{OldLocators: record.sources, NewLocator: record.locator}
-		if r.Source.Map().Supports(release.Release040) {
-			relocation.VersionId = record.VersionID
-		}
+		relocation.VersionId = record.VersionID
 		byKey[record.indexKey()] = append(byKey[record.indexKey()], relocation)
 	}
 	var mutations errgroup.Group

@@ -16,7 +16,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // Crash and pause points, one after each step of a rewrite.
@@ -69,7 +68,7 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (clu
 			request.RepackWidth = width
 		}
 	}
-	return request, request.RepackWidth > 0 && clusterMap.Supports(release.Repacking) && !clusterMap.AreDeletionsSuspended()
+	return request, request.RepackWidth > 0 && !clusterMap.AreDeletionsSuspended()
 }
 
 // Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays

@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // countShardReads counts the later reads of shard files on nodes.
@@ -30,25 +28,20 @@ func countShardReads(nodes []*drivetest.Node) *atomic.Int64 {
 }
 
 func TestShardsOfOneSiteShareSourceReads(t *testing.T) {
-	for version, passCount := range map[release.Version]int64{release.Baseline: 2, release.SecondaryShards: 1} {
-		runWithCluster(t, 12, 1, func(f *fixture) {
-			stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
-			header := f.Source.Map().Header.CloneVT()
-			header.ClusterVersion = uint32(version)
-			f.Source.Update(&clusterpb.MapUpdate{Header: header})
-			f.replaceSlots(1, 0, 9)
-			readCount := countShardReads(f.Nodes)
-			f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
-			const sourceCount, windowCount = 6, 3
-			if expected := passCount * sourceCount * windowCount; readCount.Load() != expected {
-				f.Errorf("cluster version %d: %d source reads, expected %d", version, readCount.Load(), expected)
-			}
-			f.requireRestored(stored, erasure.SlotSet{})
-			if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != written {
-				f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, 2*len(stored.shards[0]))
-			}
-		})
-	}
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
+		f.replaceSlots(1, 0, 9)
+		readCount := countShardReads(f.Nodes)
+		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+		const sourceCount, windowCount = 6, 3
+		if expected := int64(sourceCount * windowCount); readCount.Load() != expected {
+			f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
+		}
+		f.requireRestored(stored, erasure.SlotSet{})
+		if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != written {
+			f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, 2*len(stored.shards[0]))
+		}
+	})
 }
 
 func TestMoreMissingShardsThanOneRebuildTakes(t *testing.T) {
