@@ -153,6 +153,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A maintainer behind a failed link kept its groups](bug-partitioned-maintainer.md)
 - [A paused gateway reported that the client was too slow](bug-paused-gateway-blamed-the-client.md)
 - [One paused node blocked the changes of `tristore admin`](bug-paused-node-blocks-admin-changes.md)
+- [`max_concurrent_moves=0` paused no running move, and did pause rebuilds](bug-paused-moves-kept-copying.md)
 - [Paused packing stopped compaction on nearly full drives](bug-paused-packing-stops-compaction.md)
 - [A pre-split moved a range to a cell that balancing would refuse](bug-presplit-moved-range-to-unfit-cell.md)
 - [Both proxies cut downloads near the documented minimum rate](bug-proxies-cut-slowest-downloads.md)

@@ -26,6 +26,13 @@ func (o *Observation) listBlockedRebuilds() []placement.Move {
 	return blocked
 }
 
+// isRebuildMove reports whether the move of group restores shards for which the slot's drive has no space.
+func (o *Observation) isRebuildMove(group *clusterpb.Group) bool {
+	missingBytes, slot := o.countMissingBytes(group), group.Move.Slot
+	source := o.Map.Drives[group.DriveIds[slot]]
+	return missingBytes != nil && missingBytes[slot] > 0 && (source.Full || o.lacksRepairSpace(source, missingBytes[slot]))
+}
+
 // countMissingBytes returns the bytes that repair has yet to write by slot, or nil if there are none.
 func (o *Observation) countMissingBytes(group *clusterpb.Group) (missingBytes []int64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {

@@ -76,9 +76,9 @@ func (o *Observation) countPendingBytes(includesMove func(groupID uint32) bool) 
 			for slot := range class.MissingSlots().Intersect(group.RebuildingSlots()).All() {
 				pendingBytes[group.DriveIds[slot]] += class.BlockCount * drive.BlockSize
 			}
-			if move := group.Move; move != nil && includesMove(group.Id) && class.CopiedMoveId != move.Id {
-				pendingBytes[move.DestinationDriveId] += class.BlockCount * drive.BlockSize
-			}
+		}
+		if group.Move != nil && includesMove(group.Id) {
+			pendingBytes[group.Move.DestinationDriveId] += o.countUncopiedBlocks(group) * drive.BlockSize
 		}
 	}
 	return pendingBytes

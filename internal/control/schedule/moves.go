@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func CountPausableGroups(m *cluster.Map) int {
 	return max(1, m.CountIngestGroups()/4)
 }
 
-// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete or would delay an urgent
+// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, exceed max_concurrent_moves or would delay an urgent
 // rebuild, starts moves that unblock rebuilds, drain drives or balance them, and creates groups once no move is left.
 // Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
@@ -32,10 +33,14 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	unavailableSites := o.Map.FindUnavailableSites()
 	hasOutage := slices.Contains(unavailableSites[:], true)
 	hasUrgentRebuild := o.Map.HasUrgentRebuild()
+	maxMoveCount := int(o.Map.Settings().MaxConcurrentMoves)
+	limitedGroups := o.listLimitedMoves()
+	excessGroups := limitedGroups[min(maxMoveCount, len(limitedGroups)):]
 	for _, group := range o.Map.Groups {
 		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {
-			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) || hasUrgentRebuild && o.isMoveOptional(group) {
+			moveCount++
+			if !o.canReceiveMove(move.DestinationDriveId) || hasUrgentRebuild && o.isMoveOptional(group) || slices.Contains(excessGroups, group) {
 				move = nil
 			}
 		}
@@ -56,10 +61,10 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	}
 	layout := BuildLayout(o, func(uint32) bool { return true }, random)
 	layout.HasChurn = hasChurn
-	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
+	limit := CountPausableGroups(o.Map) - moveCount
 	moves := planRebuildMoves(layout, blockedSlots, limit)
 	if len(moves) == 0 && !hasOutage {
-		moves = o.planMoves(layout, limit)
+		moves = o.planMoves(layout, min(limit, maxMoveCount-len(limitedGroups)))
 	}
 	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
@@ -77,6 +82,26 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: o.Map.ChooseFirstGeneration(), DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
 	return changed
+}
+
+// listLimitedMoves returns the groups whose moves max_concurrent_moves limits, in ascending order of the blocks that
+// remain to be copied.
+func (o *Observation) listLimitedMoves() []*clusterpb.Group {
+	groups := slices.DeleteFunc(listByID(o.Map.Groups), func(group *clusterpb.Group) bool { return group.Move == nil || o.isRebuildMove(group) })
+	slices.SortStableFunc(groups, func(a, b *clusterpb.Group) int {
+		return cmp.Compare(o.countUncopiedBlocks(a), o.countUncopiedBlocks(b))
+	})
+	return groups
+}
+
+// countUncopiedBlocks returns the blocks that the move of group has yet to copy.
+func (o *Observation) countUncopiedBlocks(group *clusterpb.Group) (blockCount uint64) {
+	for _, class := range o.Summaries[group.Id].GetClasses() {
+		if cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id {
+			blockCount += class.BlockCount
+		}
+	}
+	return blockCount
 }
 
 // isMoveOptional reports whether the move of group only balances the drives.

@@ -44,3 +44,55 @@ func TestRebuildDuringOutageCancelsOnlyBalancingMoves(t *testing.T) {
 		}
 	}
 }
+
+func (m *model) setMaxConcurrentMoves(moveCount uint32) {
+	header := m.Map.Header.CloneVT()
+	header.Settings.MaxConcurrentMoves = moveCount
+	m.apply(&clusterpb.MapUpdate{Header: header})
+}
+
+// growOnce applies one plan, and returns the IDs of the groups that then have a move.
+func (m *model) growOnce() []uint32 {
+	m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+	return slices.DeleteFunc(m.Map.ListGroupIDs(), func(groupID uint32) bool { return m.Map.Groups[groupID].Move == nil })
+}
+
+func TestLoweredLimitCancelsTheMovesWithTheMostUncopiedBlocks(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.writeUntilFill(0.3)
+	m.addNodes(1, 3, testDriveBytes)
+	startedIDs := m.growOnce()
+	if len(startedIDs) < 2 {
+		t.Fatalf("the moving groups are %v, expected at least 2", startedIDs)
+	}
+	copiedID := startedIDs[len(startedIDs)-1]
+	m.Summaries[copiedID].Classes[0].CopiedMoveId = m.Map.Groups[copiedID].Move.Id
+	for _, expectedIDs := range [][]uint32{{copiedID}, {}} {
+		m.setMaxConcurrentMoves(uint32(len(expectedIDs)))
+		for range 2 {
+			if actualIDs := m.growOnce(); !slices.Equal(actualIDs, expectedIDs) {
+				t.Fatalf("with max_concurrent_moves=%d, the moving groups are %v, expected %v", len(expectedIDs), actualIDs, expectedIDs)
+			}
+		}
+	}
+	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
+	m.setMaxConcurrentMoves(256)
+	if len(m.growOnce()) == 0 {
+		t.Error("no move started after max_concurrent_moves was raised")
+	}
+}
+
+func TestPauseOfMovesNeitherPreventsNorCancelsTheMoveOfABlockedRebuild(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.writeUntilFill(0.3)
+	m.setMaxConcurrentMoves(0)
+	m.Summaries[1].Classes[0].SetMissingSlots(erasure.SlotSetOf(0))
+	report := m.findReport(m.Map.Groups[1].DriveIds[0])
+	report.AvailableBytes, report.Full = 0, true
+	m.updateMembership()
+	for range 2 {
+		if actualIDs := m.growOnce(); !slices.Equal(actualIDs, []uint32{1}) {
+			t.Fatalf("the moving groups are %v, expected only group 1", actualIDs)
+		}
+	}
+}

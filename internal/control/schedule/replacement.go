@@ -144,8 +144,5 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 
 // isMoveComplete reports whether the destination is online and has every extent of the group.
 func (o *Observation) isMoveComplete(group *clusterpb.Group) bool {
-	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) && countOpenExtents(o.Summaries[group.Id]) == 0 &&
-		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id
-		})
+	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) && countOpenExtents(o.Summaries[group.Id]) == 0 && o.countUncopiedBlocks(group) == 0
 }

@@ -198,6 +198,9 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 	if result.row.Revision > listed.Revision {
 		d.rows[extentID] = result.row
 	}
+	if result.err != nil && finished.isCopy && isMoveCancelled(d.service.config.Source.Map(), finished.group.Id, finished.group.Generation) {
+		return
+	}
 	if previous := d.failures[extentID]; errors.Is(result.err, errDamageReported) && !previous.isSecondPass {
 		d.failures[extentID] = failure{count: previous.count, retryTime: time.Now().Add(secondPassDelay), online: finished.online, state: finished.row.State, isSecondPass: true}
 		return

@@ -47,6 +47,11 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancelCopy := context.WithCancel(ctx)
+	defer cancelCopy()
+	if request.DestinationDriveId != t.DriveIds[t.slot] {
+		go s.cancelWithMove(ctx, cancelCopy, cluster.ExtentGroupID(t.ExtentId), request.GroupGeneration)
+	}
 	admission, cancel := context.WithTimeout(ctx, timeSlice)
 	defer cancel()
 	if s.rebuildLimit.acquire(admission, t.Priority) != nil {
