@@ -84,14 +84,19 @@ func (c *Cluster) applySettings(ctx context.Context) error {
 	if len(c.options.Settings) == 0 {
 		return nil
 	}
+	_, err := adminapi.ChangeSettings.Call(ctx, c.NewAdminClient(), adminapi.Settings{Values: c.options.Settings})
+	return err
+}
+
+// NewAdminClient returns a client of the control nodes' admin API with the root key.
+func (c *Cluster) NewAdminClient() *adminapi.Client {
 	client := &adminapi.Client{HTTP: c.client, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
 	for _, member := range c.Config.Nodes {
 		if member.HasRole(config.RoleControl) {
 			client.URLs = append(client.URLs, c.formatURL(member.AdminAddress))
 		}
 	}
-	_, err := adminapi.ChangeSettings.Call(ctx, client, adminapi.Settings{Values: c.options.Settings})
-	return err
+	return client
 }
 
 // CheckReady returns nil if a node reports that it is ready.

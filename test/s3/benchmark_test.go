@@ -24,12 +24,7 @@ type timedOperation struct {
 
 // BenchmarkOperations times each operation alone, through the gateways in turn. Run it with -benchtime=12x.
 func BenchmarkOperations(b *testing.B) {
-	cluster, err := fixture.Start(devcluster.Layout{SiteRTT: siteRTT}, false)
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer cluster.Close()
-	c := newBucketInCluster(b, cluster)
+	c := newBucket(b, startProcesses(b, devcluster.Layout{SiteRTT: siteRTT}))
 	for _, operation := range slices.Concat(listObjectOperations(), listMultipartOperations(), listBucketOperations(c)) {
 		b.Run(operation.name, func(b *testing.B) {
 			c.t = b
@@ -54,7 +49,7 @@ func BenchmarkOperations(b *testing.B) {
 func (c client) prepareRequest(method, key, query string, body []byte, headers ...string) func() {
 	request := c.sign(c.newRequest(method, key, query, body, headers...), sigv4.UnsignedPayload)
 	return func() {
-		response, err := transport.RoundTrip(request)
+		response, err := c.cluster.transport.RoundTrip(request)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)
 		}
@@ -152,7 +147,7 @@ func listBucketOperations(c client) []timedOperation {
 		}},
 		{"HeadBucket", func(c client) func() { return c.prepareRequest("HEAD", "", "", nil) }},
 		{"CreateExistingBucket", func(c client) func() { return c.prepareRequest("PUT", "", "", nil) }},
-		{"CreateBucket", func(c client) func() { return func() { newBucketInCluster(c.t, c.cluster) } }},
-		{"DeleteBucket", func(c client) func() { return newBucketInCluster(c.t, c.cluster).prepareRequest("DELETE", "", "", nil) }},
+		{"CreateBucket", func(c client) func() { return func() { c.newBucket() } }},
+		{"DeleteBucket", func(c client) func() { return c.newBucket().prepareRequest("DELETE", "", "", nil) }},
 	}
 }

@@ -1,5 +1,3 @@
-// Package s3_test checks the S3 API of a multi-process cluster with hand-built HTTP requests.
-// The numbered cases are 28 behaviors that S3 implementations commonly get wrong.
 package s3_test
 
 import (
@@ -11,7 +9,6 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
-	"log"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,37 +19,19 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/test/fixture"
 )
 
 const minPartSize = 5 << 20
 
-var (
-	sharedCluster *fixture.Cluster
-	transport     *http.Transport
-	bucketCount   atomic.Int32
-)
-
-func TestMain(m *testing.M) {
-	var err error
-	sharedCluster, err = fixture.Start(devcluster.Layout{Settings: getCollectionSettings()}, false)
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer sharedCluster.Close()
-	if transport, err = sharedCluster.NewTransport(); err != nil {
-		log.Panic(err)
-	}
-	m.Run()
-}
+var bucketCount atomic.Int32
 
 // client sends requests for one bucket, each to the next gateway, so that every test also checks
 // that gateways agree.
 type client struct {
 	t                    testing.TB
-	cluster              *fixture.Cluster
+	cluster              *testCluster
 	bucket               string
 	accessKey, secretKey string
 	gatewayIndex         *atomic.Int32
@@ -60,14 +39,15 @@ type client struct {
 }
 
 // newBucket returns a client of a new bucket.
-func newBucket(t testing.TB) client { return newBucketInCluster(t, sharedCluster) }
-
-func newBucketInCluster(t testing.TB, cluster *fixture.Cluster) client {
+func newBucket(t testing.TB, cluster *testCluster) client {
 	c := client{t, cluster, fmt.Sprintf("bucket-%d", bucketCount.Add(1)), cluster.AccessKey, cluster.SecretKey, new(atomic.Int32), 1}
 	c.gatewayIndex.Store(bucketCount.Load())
 	c.send("PUT", "", "", nil).expectStatus(200)
 	return c
 }
+
+// newBucket returns a client of another new bucket of the same cluster.
+func (c client) newBucket() client { return newBucket(c.t, c.cluster) }
 
 // pinToOneGateway returns a client whose consecutive writes share an extent.
 func (c client) pinToOneGateway() client {
@@ -133,7 +113,7 @@ func (c client) execute(request *http.Request) response {
 
 func (c client) executeOnce(request *http.Request) response {
 	result := response{t: c.t, description: request.Method + " " + request.URL.RequestURI()}
-	httpResponse, err := transport.RoundTrip(request)
+	httpResponse, err := c.cluster.transport.RoundTrip(request)
 	if result.err = err; err == nil {
 		defer httpResponse.Body.Close()
 		result.status, result.header = httpResponse.StatusCode, httpResponse.Header

@@ -1,3 +1,5 @@
+//go:build processes
+
 package s3_test
 
 import (
@@ -13,7 +15,6 @@ import (
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/filesearch"
-	"github.com/tristore/tristore/test/fixture"
 )
 
 // findTextOnDrives searches every data drive and index directory, and decompresses the index's tables.
@@ -33,7 +34,7 @@ func (c client) findTextOnDrives(text string) (paths []string) {
 func (c client) eraseDeletedObjects() {
 	ctx, cancel := context.WithTimeout(c.t.Context(), convergenceTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, c.cluster.Executable, "admin", "--config", c.cluster.Description.ConfigPath, "erase", "start", "--wait").CombinedOutput()
+	output, err := exec.CommandContext(ctx, c.cluster.executable, "admin", "--config", c.cluster.ConfigPath, "erase", "start", "--wait").CombinedOutput()
 	if err != nil {
 		c.t.Fatalf("tristore admin erase start: %v\n%s", err, output)
 	}
@@ -43,12 +44,7 @@ func TestEraseCommandRemovesBytesKeysAndMetadataFromAllDrives(t *testing.T) {
 	t.Parallel()
 	settings := getCollectionSettings()
 	delete(settings, "compaction_garbage_percent")
-	separateCluster, err := fixture.Start(devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2, Settings: settings}, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer separateCluster.Close()
-	c := newBucketInCluster(t, separateCluster).pinToOneGateway()
+	c := newBucket(t, startProcesses(t, devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2, Settings: settings})).pinToOneGateway()
 	erasedContent, erasedMarker := generateMarkedText(500)
 	keptKey := rand.Text()
 	keptContent := generateText(21, 300_000)

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
 )
 
 // convergenceTimeout only ends a test that would otherwise wait forever.
@@ -44,41 +41,24 @@ func generateMarkedText(size int) (text, marker string) {
 	return strings.Repeat(marker, size/len(marker)+1)[:size], marker
 }
 
-func (c client) visitDriveFiles(visit func(path string) error) {
+func (c client) listDriveFiles() []driveFile {
 	c.t.Helper()
-	for _, node := range c.cluster.Nodes {
-		for _, drive := range node.Drives {
-			err := filepath.WalkDir(drive, func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && entry.Type().IsRegular() {
-					err = visit(path)
-				}
-				if errors.Is(err, fs.ErrNotExist) {
-					return nil // The collector deleted the file during the scan.
-				}
-				return err
-			})
-			if err != nil {
-				c.t.Fatal(err)
-			}
-		}
+	files, err := c.cluster.listDriveFiles()
+	if err != nil {
+		c.t.Fatal(err)
 	}
+	return files
 }
 
 // containsMarker returns false for a file that was deleted.
-func containsMarker(path, marker string) bool {
-	content, _ := os.ReadFile(path)
+func (f driveFile) containsMarker(marker string) bool {
+	content, _ := f.read()
 	return bytes.Contains(content, []byte(marker))
 }
 
 // findShardFiles returns the files of all drives that contain marker.
-func (c client) findShardFiles(marker string) (paths []string) {
-	c.visitDriveFiles(func(path string) error {
-		if containsMarker(path, marker) {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	return paths
+func (c client) findShardFiles(marker string) []driveFile {
+	return slices.DeleteFunc(c.listDriveFiles(), func(file driveFile) bool { return !file.containsMarker(marker) })
 }
 
 func (c client) waitUntilStored(marker string) {
@@ -88,107 +68,109 @@ func (c client) waitUntilStored(marker string) {
 
 func (c client) waitUntilReclaimed(marker string) {
 	c.t.Helper()
-	var paths []string
+	var files []driveFile
 	waitUntil(c.t, "no drive has the marker", func() bool {
 		// A full scan is slow, so it runs only when the files of the previous one no longer have the marker.
-		if slices.ContainsFunc(paths, func(path string) bool { return containsMarker(path, marker) }) {
+		if slices.ContainsFunc(files, func(file driveFile) bool { return file.containsMarker(marker) }) {
 			return false
 		}
-		paths = c.findShardFiles(marker)
-		return len(paths) == 0
+		files = c.findShardFiles(marker)
+		return len(files) == 0
 	})
 }
 
 func TestCase18InterruptedOverwriteIsInvisibleAndReclaimed(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	c.put("key", "previous")
-	partial, marker := generateMarkedText(2_500_000)
-	request := c.sign(c.newRequest("PUT", "key", "", nil), sigv4.UnsignedPayload)
-	conn := c.dial(request)
-	conn.writeHead(request, int64(len(partial))+1)
-	conn.writeText(partial)
-	c.waitUntilStored(marker)
-	c.expectContent("key", "previous")
-	_ = conn.CloseWrite()
-	conn.readResponse().expectError(400, "IncompleteBody")
-	c.expectContent("key", "previous")
-	c.waitUntilReclaimed(marker)
-	c.expectContent("key", "previous")
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.put("key", "previous")
+		partial, marker := generateMarkedText(2_500_000)
+		request := c.sign(c.newRequest("PUT", "key", "", nil), sigv4.UnsignedPayload)
+		conn := c.dial(request)
+		conn.writeHead(request, int64(len(partial))+1)
+		conn.writeText(partial)
+		c.waitUntilStored(marker)
+		c.expectContent("key", "previous")
+		conn.closeWrite()
+		conn.readResponse().expectError(400, "IncompleteBody")
+		c.expectContent("key", "previous")
+		c.waitUntilReclaimed(marker)
+		c.expectContent("key", "previous")
+	})
 }
 
 // destroyExtent overwrites all shard files of the extents that hold marker. A stripe that timed out was written to two.
 func (c client) destroyExtent(marker string) {
-	paths := c.findShardFiles(marker)
-	if len(paths) == 0 {
+	markedFiles := c.findShardFiles(marker)
+	if len(markedFiles) == 0 {
 		c.t.Fatal("no drive has the marker")
 	}
-	parseExtentName := func(path string) string { return strings.Split(filepath.Base(path), ".")[0] }
-	c.visitDriveFiles(func(path string) error {
-		if !slices.ContainsFunc(paths, func(found string) bool { return parseExtentName(found) == parseExtentName(path) }) {
-			return nil
+	parseExtentName := func(file driveFile) string { return strings.Split(filepath.Base(file.path), ".")[0] }
+	for _, file := range c.listDriveFiles() {
+		if !slices.ContainsFunc(markedFiles, func(marked driveFile) bool { return parseExtentName(marked) == parseExtentName(file) }) {
+			continue
 		}
-		return os.WriteFile(path, make([]byte, 4096), 0o600)
-	})
+		if err := file.overwrite(make([]byte, 4096)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			c.t.Fatal(err)
+		}
+	}
 }
 
 func TestCase19StorageFailureNeverLooksComplete(t *testing.T) {
-	t.Parallel()
-	separateCluster, err := fixture.Start(devcluster.Layout{}, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer separateCluster.Close()
-	c, intact := newBucketInCluster(t, separateCluster), generateText(19, minPartSize)
-	lost, marker := generateMarkedText(500_000)
-	u := c.createUpload("key")
-	// The parts pass through different gateways, and so are in different extents.
-	u.complete(u.putPart(1, intact) + u.putPart(2, lost)).expectStatus(200)
-	c.destroyExtent(marker)
-	targets := []string{"", "partNumber=2"}
-	responses := runConcurrently(2, func(index int) response { return c.send("GET", "key", targets[index], nil) })
-	if whole := responses[0]; whole.status != 200 || !errors.Is(whole.err, io.ErrUnexpectedEOF) || !strings.HasPrefix(intact, string(whole.body)) {
-		t.Errorf("whole object: status %d, %d bytes, error %v, expected a correct prefix and an aborted connection", whole.status, len(whole.body), whole.err)
-	}
-	if part := responses[1]; part.status < 500 || part.err != nil || part.header.Get("ETag") != "" {
-		t.Errorf("lost part: status %d, headers %v, error %v, expected a 5xx response", part.status, part.header, part.err)
-	}
+	runWithOwnCluster(t, func(t *testing.T, c client) {
+		intact := generateText(19, minPartSize)
+		lost, marker := generateMarkedText(500_000)
+		u := c.createUpload("key")
+		// The parts pass through different gateways, and so are in different extents.
+		u.complete(u.putPart(1, intact) + u.putPart(2, lost)).expectStatus(200)
+		c.destroyExtent(marker)
+		targets := []string{"", "partNumber=2"}
+		responses := runConcurrently(2, func(index int) response { return c.send("GET", "key", targets[index], nil) })
+		if whole := responses[0]; whole.status != 200 || !errors.Is(whole.err, io.ErrUnexpectedEOF) || !strings.HasPrefix(intact, string(whole.body)) {
+			t.Errorf("whole object: status %d, %d bytes, error %v, expected a correct prefix and an aborted connection", whole.status, len(whole.body), whole.err)
+		}
+		if part := responses[1]; part.status < 500 || part.err != nil || part.header.Get("ETag") != "" {
+			t.Errorf("lost part: status %d, headers %v, error %v, expected a 5xx response", part.status, part.header, part.err)
+		}
+	})
 }
 
 func TestCase20RepeatedCompletionReturnsSameObject(t *testing.T) {
-	t.Parallel()
-	c, content := newBucket(t).pinToOneGateway(), generateText(20, minPartSize)
-	u := c.createUpload("key")
-	unlisted, marker := generateMarkedText(1_000_000)
-	parts := u.putPart(1, content) + u.putPart(2, "last")
-	u.putPart(3, unlisted)
-	c.waitUntilStored(marker)
-	u.gatewayStep = 1
-	responses := runConcurrently(6, func(int) response { return u.complete(parts) })
-	etag := c.get("key").expectStatus(200).header.Get("ETag")
-	for _, response := range append(responses, u.complete(parts)) {
-		expectEqual(t, []string{response.decodeETag()}, etag)
-	}
-	c.waitUntilReclaimed(marker)
-	c.expectContent("key", content+"last")
+	runWithBucket(t, func(t *testing.T, c client) {
+		c = c.pinToOneGateway()
+		content := generateText(20, minPartSize)
+		u := c.createUpload("key")
+		unlisted, marker := generateMarkedText(1_000_000)
+		parts := u.putPart(1, content) + u.putPart(2, "last")
+		u.putPart(3, unlisted)
+		c.waitUntilStored(marker)
+		u.gatewayStep = 1
+		responses := runConcurrently(6, func(int) response { return u.complete(parts) })
+		etag := c.get("key").expectStatus(200).header.Get("ETag")
+		for _, response := range append(responses, u.complete(parts)) {
+			expectEqual(t, []string{response.decodeETag()}, etag)
+		}
+		c.waitUntilReclaimed(marker)
+		c.expectContent("key", content+"last")
+	})
 }
 
 func TestCase28CopiesSurviveCollection(t *testing.T) {
-	t.Parallel()
-	c, content := newBucket(t).pinToOneGateway(), generateText(28, 300_000)
-	garbage, marker := generateMarkedText(1_000_000)
-	etag := c.put("self", content, "x-amz-meta-mtime", "1")
-	c.put("source", content)
-	c.put("garbage", garbage)
-	c.waitUntilStored(marker)
-	copyObject := func(source, target string, headers ...string) response {
-		return c.send("PUT", target, "", nil, append(headers, "x-amz-copy-source", c.bucket+"/"+source)...)
-	}
-	copyObject("self", "self").expectError(400, "InvalidRequest")
-	copyObject("self", "self", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mtime", "2").expectStatus(200)
-	copyObject("source", "copy").expectStatus(200)
-	c.send("POST", "", "delete", []byte(formatDeleteRequest("source", "garbage"))).expectStatus(200)
-	c.waitUntilReclaimed(marker)
-	c.get("self").expectBody(content).expectHeader("ETag", etag).expectHeader("x-amz-meta-mtime", "2")
-	c.get("copy").expectBody(content).expectHeader("ETag", etag)
+	runWithBucket(t, func(t *testing.T, c client) {
+		c = c.pinToOneGateway()
+		content := generateText(28, 300_000)
+		garbage, marker := generateMarkedText(1_000_000)
+		etag := c.put("self", content, "x-amz-meta-mtime", "1")
+		c.put("source", content)
+		c.put("garbage", garbage)
+		c.waitUntilStored(marker)
+		copyObject := func(source, target string, headers ...string) response {
+			return c.send("PUT", target, "", nil, append(headers, "x-amz-copy-source", c.bucket+"/"+source)...)
+		}
+		copyObject("self", "self").expectError(400, "InvalidRequest")
+		copyObject("self", "self", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mtime", "2").expectStatus(200)
+		copyObject("source", "copy").expectStatus(200)
+		c.send("POST", "", "delete", []byte(formatDeleteRequest("source", "garbage"))).expectStatus(200)
+		c.waitUntilReclaimed(marker)
+		c.get("self").expectBody(content).expectHeader("ETag", etag).expectHeader("x-amz-meta-mtime", "2")
+		c.get("copy").expectBody(content).expectHeader("ETag", etag)
+	})
 }

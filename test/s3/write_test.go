@@ -16,31 +16,31 @@ import (
 )
 
 func TestCase14ConcurrentConditionalWritesHaveOneWinner(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	raceWriters := func(name, value string) (etag string) {
-		responses := runConcurrently(12, func(index int) response {
-			return c.send("PUT", "key", "", fmt.Appendf(nil, "%s %s %d", name, value, index), name, value)
-		})
-		for index, response := range responses {
-			switch {
-			case response.status == 200 && etag == "":
-				etag = response.header.Get("ETag")
-				c.expectContent("key", fmt.Sprintf("%s %s %d", name, value, index))
-			case response.status == 409:
-				response.expectError(409, "ConditionalRequestConflict")
-			default:
-				response.expectError(412, "PreconditionFailed")
+	runWithBucket(t, func(t *testing.T, c client) {
+		raceWriters := func(name, value string) (etag string) {
+			responses := runConcurrently(12, func(index int) response {
+				return c.send("PUT", "key", "", fmt.Appendf(nil, "%s %s %d", name, value, index), name, value)
+			})
+			for index, response := range responses {
+				switch {
+				case response.status == 200 && etag == "":
+					etag = response.header.Get("ETag")
+					c.expectContent("key", fmt.Sprintf("%s %s %d", name, value, index))
+				case response.status == 409:
+					response.expectError(409, "ConditionalRequestConflict")
+				default:
+					response.expectError(412, "PreconditionFailed")
+				}
 			}
+			if etag == "" {
+				t.Fatalf("%s: no request succeeded", name)
+			}
+			return etag
 		}
-		if etag == "" {
-			t.Fatalf("%s: no request succeeded", name)
-		}
-		return etag
-	}
-	etag := raceWriters("If-Match", raceWriters("If-None-Match", "*"))
-	raceWriters("If-Match", `"other", `+etag)
-	c.send("DELETE", "key", "", nil, "If-Match", etag).expectError(412, "PreconditionFailed")
+		etag := raceWriters("If-Match", raceWriters("If-None-Match", "*"))
+		raceWriters("If-Match", `"other", `+etag)
+		c.send("DELETE", "key", "", nil, "If-Match", etag).expectError(412, "PreconditionFailed")
+	})
 }
 
 func (c client) putChunked(key, framedBody string, size int, headers ...string) response {
@@ -53,51 +53,56 @@ func frameChunked(content, crc32 string) string {
 }
 
 func TestCase15InvalidTrailerOrFramingStoresNothing(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	valid := frameChunked("content", computeChecksum(checksum.CRC32, "content"))
-	c.putChunked("key", frameChunked("content", "AAAAAA=="), 7).expectError(400, "BadDigest")
-	c.putChunked("key", "7\r\ncontent\r\n0\r\n\r\n", 7).expectError(400, "MalformedTrailerError")
-	c.putChunked("key", strings.Replace(valid, "crc32", "sha1", 1), 7).expectError(400, "MalformedTrailerError")
-	for _, size := range []int{0, 6, 8} {
-		c.putChunked("key", valid, size).expectError(400, "IncompleteBody")
-	}
-	for length := range len("7\r\ncontent\r\n0\r\n") {
-		c.putChunked("key", valid[:length], 7).expectError(400, "IncompleteBody")
-	}
-	c.putChunked("key", valid[:len(valid)-6], 7).expectError(400, "IncompleteBody")
-	c.expectAbsent("key")
-	c.putChunked("key", valid, 7).expectStatus(200)
-	c.expectContent("key", "content")
+	runWithBucket(t, func(t *testing.T, c client) {
+		valid := frameChunked("content", computeChecksum(checksum.CRC32, "content"))
+		c.putChunked("key", frameChunked("content", "AAAAAA=="), 7).expectError(400, "BadDigest")
+		c.putChunked("key", "7\r\ncontent\r\n0\r\n\r\n", 7).expectError(400, "MalformedTrailerError")
+		c.putChunked("key", strings.Replace(valid, "crc32", "sha1", 1), 7).expectError(400, "MalformedTrailerError")
+		for _, size := range []int{0, 6, 8} {
+			c.putChunked("key", valid, size).expectError(400, "IncompleteBody")
+		}
+		for length := range len("7\r\ncontent\r\n0\r\n") {
+			c.putChunked("key", valid[:length], 7).expectError(400, "IncompleteBody")
+		}
+		c.putChunked("key", valid[:len(valid)-6], 7).expectError(400, "IncompleteBody")
+		c.expectAbsent("key")
+		c.putChunked("key", valid, 7).expectStatus(200)
+		c.expectContent("key", "content")
+	})
 }
 
 func TestCase16RepresentationHeadersPersist(t *testing.T) {
-	t.Parallel()
-	c, compressed := newBucket(t), "\x1f\x8b\x08 opaque"
-	headers := []string{"Cache-Control", "max-age=60", "Content-Disposition", `attachment; filename="é.jpg"`, "Content-Language", "de",
-		"Expires", "Thu, 01 Jan 2037 00:00:00 GMT", "Content-Type", "image/jpeg", "x-amz-meta-camera", "two  spaces é"}
-	c.putChunked("key", frameChunked(compressed, computeChecksum(checksum.CRC32, compressed)), len(compressed),
-		append([]string{"Content-Encoding", "gzip, aws-chunked"}, headers...)...).expectStatus(200)
-	response := c.get("key").expectBody(compressed).expectHeader("Content-Encoding", "gzip")
-	for index := 0; index < len(headers); index += 2 {
-		response.expectHeader(headers[index], headers[index+1])
-	}
+	runWithBucket(t, func(t *testing.T, c client) {
+		compressed := "\x1f\x8b\x08 opaque"
+		headers := []string{"Cache-Control", "max-age=60", "Content-Disposition", `attachment; filename="é.jpg"`, "Content-Language", "de",
+			"Expires", "Thu, 01 Jan 2037 00:00:00 GMT", "Content-Type", "image/jpeg", "x-amz-meta-camera", "two  spaces é"}
+		c.putChunked("key", frameChunked(compressed, computeChecksum(checksum.CRC32, compressed)), len(compressed),
+			append([]string{"Content-Encoding", "gzip, aws-chunked"}, headers...)...).expectStatus(200)
+		response := c.get("key").expectBody(compressed).expectHeader("Content-Encoding", "gzip")
+		for index := 0; index < len(headers); index += 2 {
+			response.expectHeader(headers[index], headers[index+1])
+		}
+	})
 }
 
 // rawConnection controls the bytes of requests on one connection.
 type rawConnection struct {
-	*net.TCPConn
+	net.Conn
 	t      testing.TB
 	reader *bufio.Reader
 }
 
 func (c client) dial(request *http.Request) rawConnection {
-	conn, err := net.Dial("tcp", request.URL.Host)
+	conn, err := c.cluster.dial(c.t.Context(), "tcp", request.URL.Host)
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { conn.Close() })
-	return rawConnection{conn.(*net.TCPConn), c.t, bufio.NewReader(conn)}
+	return rawConnection{conn, c.t, bufio.NewReader(conn)}
+}
+
+func (r rawConnection) closeWrite() {
+	_ = r.Conn.(interface{ CloseWrite() error }).CloseWrite() // The response shows a failure.
 }
 
 func (r rawConnection) writeHead(request *http.Request, contentLength int64) {
@@ -123,83 +128,83 @@ func (r rawConnection) readResponse() response {
 }
 
 func TestCase17EmptyPutGetsContinue(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	request := c.sign(c.newRequest("PUT", "key", "", nil, "Expect", "100-continue"), sigv4.UnsignedPayload)
-	conn := c.dial(request)
-	for _, content := range []string{"", "content"} {
-		conn.writeHead(request, int64(len(content)))
-		conn.readResponse().expectStatus(100)
-		conn.writeText(content)
-		conn.readResponse().expectStatus(200)
-		c.expectContent("key", content)
-	}
+	runWithBucket(t, func(t *testing.T, c client) {
+		request := c.sign(c.newRequest("PUT", "key", "", nil, "Expect", "100-continue"), sigv4.UnsignedPayload)
+		conn := c.dial(request)
+		for _, content := range []string{"", "content"} {
+			conn.writeHead(request, int64(len(content)))
+			conn.readResponse().expectStatus(100)
+			conn.writeText(content)
+			conn.readResponse().expectStatus(200)
+			c.expectContent("key", content)
+		}
+	})
 }
 
 func TestCase23DeleteObjects(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	c.putKeys("a", " b&", "kept")
-	body := formatDeleteRequest("a", " b&amp;", "absent")
-	c.send("POST", "", "delete", []byte(body), "x-amz-checksum-crc32", "AAAAAA==").expectError(400, "BadDigest")
-	c.send("POST", "", "delete", []byte(body), "Content-MD5", computeContentMD5("")).expectError(400, "BadDigest")
-	tooMany := formatDeleteRequest(strings.Fields(strings.Repeat("kept ", 1001))...)
-	c.send("POST", "", "delete", []byte(tooMany)).expectError(400, "MalformedXML")
-	expectEqual(t, c.list("").Keys, " b&", "a", "kept")
-	var result struct {
-		Keys []string `xml:"Deleted>Key"`
-	}
-	c.send("POST", "", "delete", []byte(body), "x-amz-checksum-crc32", computeChecksum(checksum.CRC32, body)).expectStatus(200).decode(&result)
-	expectEqual(t, result.Keys, "a", " b&", "absent")
-	expectEqual(t, c.list("").Keys, "kept")
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.putKeys("a", " b&", "kept")
+		body := formatDeleteRequest("a", " b&amp;", "absent")
+		c.send("POST", "", "delete", []byte(body), "x-amz-checksum-crc32", "AAAAAA==").expectError(400, "BadDigest")
+		c.send("POST", "", "delete", []byte(body), "Content-MD5", computeContentMD5("")).expectError(400, "BadDigest")
+		tooMany := formatDeleteRequest(strings.Fields(strings.Repeat("kept ", 1001))...)
+		c.send("POST", "", "delete", []byte(tooMany)).expectError(400, "MalformedXML")
+		expectEqual(t, c.list("").Keys, " b&", "a", "kept")
+		var result struct {
+			Keys []string `xml:"Deleted>Key"`
+		}
+		c.send("POST", "", "delete", []byte(body), "x-amz-checksum-crc32", computeChecksum(checksum.CRC32, body)).expectStatus(200).decode(&result)
+		expectEqual(t, result.Keys, "a", " b&", "absent")
+		expectEqual(t, c.list("").Keys, "kept")
+	})
 }
 
 func TestBodyMustMatchSignedHash(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	for _, content := range []string{"", "altered"} {
-		c.execute(c.sign(c.newRequest("PUT", "key", "", []byte(content)), computeSHA256([]byte("content")))).expectError(400, "XAmzContentSHA256Mismatch")
-	}
-	c.execute(c.sign(c.newRequest("PUT", "key", "", nil), "STREAMING-AWS4-ECDSA-P256-SHA256-PAYLOAD")).expectError(400, "InvalidArgument")
-	c.expectAbsent("key")
+	runWithBucket(t, func(t *testing.T, c client) {
+		for _, content := range []string{"", "altered"} {
+			c.execute(c.sign(c.newRequest("PUT", "key", "", []byte(content)), computeSHA256([]byte("content")))).expectError(400, "XAmzContentSHA256Mismatch")
+		}
+		c.execute(c.sign(c.newRequest("PUT", "key", "", nil), "STREAMING-AWS4-ECDSA-P256-SHA256-PAYLOAD")).expectError(400, "InvalidArgument")
+		c.expectAbsent("key")
+	})
 }
 
 func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	c.put("key", "content")
-	for _, query := range []string{"acl", "acl=x", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
-		for _, method := range []string{"PUT", "DELETE"} {
-			c.send(method, "key", query, nil).expectError(501, "NotImplemented")
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.put("key", "content")
+		for _, query := range []string{"acl", "acl=x", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
+			for _, method := range []string{"PUT", "DELETE"} {
+				c.send(method, "key", query, nil).expectError(501, "NotImplemented")
+			}
 		}
-	}
-	for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read"} {
-		c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
-	}
-	c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
-	c.send("PUT", "key", "partNumber=1&uploadId=", nil).expectError(404, "NoSuchUpload")
-	c.send("DELETE", "key", "uploadId=", nil).expectError(404, "NoSuchUpload")
-	c.send("DELETE", "key", "versionId=3", nil).expectError(400, "InvalidArgument")
-	c.send("GET", "key", "torrent", nil).expectError(501, "NotImplemented")
-	c.send("DELETE", "", "replication", nil).expectError(501, "NotImplemented")
-	c.expectContent("key", "content")
+		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read"} {
+			c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
+		}
+		c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
+		c.send("PUT", "key", "partNumber=1&uploadId=", nil).expectError(404, "NoSuchUpload")
+		c.send("DELETE", "key", "uploadId=", nil).expectError(404, "NoSuchUpload")
+		c.send("DELETE", "key", "versionId=3", nil).expectError(400, "InvalidArgument")
+		c.send("GET", "key", "torrent", nil).expectError(501, "NotImplemented")
+		c.send("DELETE", "", "replication", nil).expectError(501, "NotImplemented")
+		c.expectContent("key", "content")
+	})
 }
 
 func TestOversizedRequestIsRefusedBeforeItsBody(t *testing.T) {
-	t.Parallel()
-	c := newBucket(t)
-	for code, test := range map[string]struct {
-		request *http.Request
-		size    int64
-	}{
-		"EntityTooLarge":               {c.newRequest("PUT", "key", "", nil), 5<<30 + 1},
-		"MaxMessageLengthExceeded":     {c.newRequest("POST", "", "delete", nil), 4<<20 + 1},
-		"MetadataTooLarge":             {c.newRequest("PUT", "key", "", nil, "x-amz-meta-a", strings.Repeat("x", 2048)), 1},
-		"RequestHeaderSectionTooLarge": {c.newRequest("PUT", "key", "", nil, "Padding", strings.Repeat("x", 32<<10)), 1},
-	} {
-		conn := c.dial(test.request)
-		conn.writeHead(c.sign(test.request, sigv4.UnsignedPayload), test.size)
-		conn.readResponse().expectError(400, code)
-	}
-	c.put("key", "", "x-amz-meta-a", strings.Repeat("x", 2047))
+	runWithBucket(t, func(t *testing.T, c client) {
+		for code, test := range map[string]struct {
+			request *http.Request
+			size    int64
+		}{
+			"EntityTooLarge":               {c.newRequest("PUT", "key", "", nil), 5<<30 + 1},
+			"MaxMessageLengthExceeded":     {c.newRequest("POST", "", "delete", nil), 4<<20 + 1},
+			"MetadataTooLarge":             {c.newRequest("PUT", "key", "", nil, "x-amz-meta-a", strings.Repeat("x", 2048)), 1},
+			"RequestHeaderSectionTooLarge": {c.newRequest("PUT", "key", "", nil, "Padding", strings.Repeat("x", 32<<10)), 1},
+		} {
+			conn := c.dial(test.request)
+			conn.writeHead(c.sign(test.request, sigv4.UnsignedPayload), test.size)
+			conn.readResponse().expectError(400, code)
+		}
+		c.put("key", "", "x-amz-meta-a", strings.Repeat("x", 2047))
+	})
 }

@@ -162,6 +162,15 @@ func (c *conn) Close() error {
 	return nil
 }
 
+// CloseWrite ends the output, like that of net.TCPConn.
+func (c *conn) CloseWrite() error {
+	c.output.network.mutex.Lock()
+	defer c.output.network.mutex.Unlock()
+	c.output.isWriterClosed = true
+	c.output.changed.Broadcast()
+	return nil
+}
+
 func (c *conn) closeLocked() {
 	c.input.isReaderClosed, c.output.isWriterClosed = true, true
 	c.input.segments, c.input.byteCount = nil, 0
