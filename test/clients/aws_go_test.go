@@ -15,12 +15,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/internal/devcluster"
 )
 
-func testAWSGoSDK(t *testing.T, cluster *fixture.Cluster) {
-	transport, err := cluster.NewTransport()
-	checkError(t, err)
+func testAWSGoSDK(t *testing.T, cluster devcluster.Description, transport *http.Transport) {
 	httpClient := &http.Client{Transport: transport}
 	client := s3.New(s3.Options{
 		BaseEndpoint: &cluster.Endpoints[0], Region: cluster.Region, HTTPClient: httpClient,
@@ -32,7 +30,7 @@ func testAWSGoSDK(t *testing.T, cluster *fixture.Cluster) {
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	})
 	ctx, bucket, files, manager := t.Context(), aws.String("aws-go"), generateFiles(), transfermanager.New(client)
-	_, err = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket})
+	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket})
 	checkError(t, err)
 	objects := []types.ObjectIdentifier{{Key: aws.String("copy")}}
 	for key, content := range files {

@@ -1,12 +1,15 @@
 // Package clients_test runs stock S3 clients with their default settings against a cluster over
 // HTTP and over TLS, because TLS changes how most of them frame a body.
 //
-// The Go libraries always run. The build tag "clients" adds the external programs.
+// The Go libraries run against a cluster in virtual time. The build tag "clients" runs them and the
+// external programs against real processes.
 package clients_test
 
 import (
 	"bytes"
+	"net/http"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
@@ -15,25 +18,24 @@ import (
 // videoSize exceeds the multipart threshold of every client except rclone.
 const videoSize = 21 << 20
 
-type clientTest func(t *testing.T, cluster *fixture.Cluster)
+var (
+	schemes      = []string{"http", "https"}
+	libraryTests = map[string]func(t *testing.T, cluster devcluster.Description, transport *http.Transport){
+		"aws-sdk-go-v2": testAWSGoSDK, "minio-go": testMinioGo,
+	}
+)
 
-func TestClients(t *testing.T) {
-	tests := getProgramTests()
-	tests["aws-sdk-go-v2"], tests["minio-go"] = testAWSGoSDK, testMinioGo
-	for _, scheme := range []string{"http", "https"} {
-		t.Run(scheme, func(t *testing.T) {
-			cluster, err := fixture.Start(devcluster.Layout{}, scheme == "https")
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { checkError(t, cluster.Close()) })
-			for name, test := range tests {
-				t.Run(name, func(t *testing.T) {
-					t.Parallel()
-					test(t, cluster)
+func TestGoLibraries(t *testing.T) {
+	for _, scheme := range schemes {
+		for name, test := range libraryTests {
+			t.Run(scheme+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					cluster := fixture.StartSimulated(t, nil, scheme == "https")
+					test(t, cluster.Description, cluster.Transport)
 				})
-			}
-		})
+			})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -11,13 +12,11 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/internal/devcluster"
 )
 
-func testMinioGo(t *testing.T, cluster *fixture.Cluster) {
+func testMinioGo(t *testing.T, cluster devcluster.Description, transport *http.Transport) {
 	const bucket = "minio-go"
-	transport, err := cluster.NewTransport()
-	checkError(t, err)
 	endpoint, err := url.Parse(cluster.Endpoints[1])
 	checkError(t, err)
 	newClient := func(useTrailers bool) *minio.Client {
@@ -36,7 +35,7 @@ func testMinioGo(t *testing.T, cluster *fixture.Cluster) {
 			object, err := client.GetObject(ctx, bucket, key, minio.GetObjectOptions{})
 			checkError(t, err)
 			actual, err := io.ReadAll(object)
-			checkError(t, err)
+			checkError(t, errors.Join(err, object.Close()))
 			expectBytes(t, key, actual, content)
 		}
 	}

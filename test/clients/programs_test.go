@@ -9,15 +9,37 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
 )
 
-// getProgramTests returns the tests that need a program in PATH. A missing program fails its
-// test; select the installed ones with -run.
-func getProgramTests() map[string]clientTest {
-	return map[string]clientTest{
-		"aws-cli": testAWSCLI, "boto3": testBoto3, "javascript": testJavaScript, "javascript-presigning": testJavaScriptPresigning,
-		"rclone": testRclone, "restic": testRestic, "s3cmd": testS3cmd, "s5cmd": testS5cmd,
+// programTests need a program in PATH. A missing program fails its test; select the installed ones with -run.
+var programTests = map[string]func(t *testing.T, cluster *fixture.Cluster){
+	"aws-cli": testAWSCLI, "boto3": testBoto3, "javascript": testJavaScript, "javascript-presigning": testJavaScriptPresigning,
+	"rclone": testRclone, "restic": testRestic, "s3cmd": testS3cmd, "s5cmd": testS5cmd,
+}
+
+func TestClients(t *testing.T) {
+	for _, scheme := range schemes {
+		t.Run(scheme, func(t *testing.T) {
+			cluster, err := fixture.Start(devcluster.Layout{}, scheme == "https")
+			checkError(t, err)
+			t.Cleanup(func() { checkError(t, cluster.Close()) })
+			for name, test := range programTests {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					test(t, cluster)
+				})
+			}
+			for name, test := range libraryTests {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					transport, err := cluster.NewTransport()
+					checkError(t, err)
+					test(t, cluster.Description, transport)
+				})
+			}
+		})
 	}
 }
 
