@@ -32,7 +32,6 @@ var scripts = []struct {
 	isLong bool
 	knownissue.Issue
 }{
-	{name: "bucket_configurations_exceed_memory"},
 	{name: "rebalancing_fills_site", isLong: true, Issue: knownissue.Issue{Symptom: `extents are not rebuilt`, IsIntermittent: true}},
 }
 
