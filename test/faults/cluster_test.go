@@ -63,6 +63,9 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 }
 
 func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeExecutable string) *testCluster {
+	if !fixture.UsesProcesses {
+		t.Skip("needs -tags processes")
+	}
 	c := &testCluster{t: t}
 	var err error
 	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")

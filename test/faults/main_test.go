@@ -1,7 +1,7 @@
 // Package faults tests clusters of real processes under load while nodes, links, drives and clocks fail.
 //
 // Every test records what its clients sent and received, reads all keys back, and checks the record
-// with package history. Short versions run by default; docs/durability.md has the commands of the
+// with package history. The build tag "processes" runs the short versions; docs/durability.md has the commands of the
 // full-size ones.
 package faults
 
@@ -30,7 +30,7 @@ var executable string
 func TestMain(m *testing.M) {
 	flag.StringVar(&executable, "faults.executable", "", "absolute path of the tristore binary (default: a build of the working tree)")
 	flag.Parse()
-	if executable == "" {
+	if executable == "" && fixture.UsesProcesses {
 		directory, err := os.MkdirTemp("", "tristore-faults-")
 		if err == nil {
 			defer os.RemoveAll(directory)
