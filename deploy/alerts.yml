@@ -52,11 +52,11 @@ groups:
           summary: A {{ $labels.store }} replica on {{ $labels.instance }} failed a consistency check.
           remedy: Keep the node's log, and check its memory and its index drive.
       - alert: TristoreReplicasDisagree
-        expr: increase(tristore_index_replica_disagreements_total[1h]) > 0 or increase(tristore_control_replica_disagreements_total[1h]) > 0
+        expr: increase(tristore_index_replica_disagreements_total[1h]) > 0 or increase(tristore_control_replica_disagreements_total[1h]) > 0 or increase(tristore_index_damaged_commands_total[1h]) > 0
         labels: { severity: critical }
         annotations:
-          summary: Replicas in two sites gave {{ $labels.instance }} different answers before a deletion.
-          remedy: Run "tristore admin health", and keep the nodes' logs and index drives.
+          summary: "{{ $labels.instance }} has found a damaged write, or replicas that give different answers."
+          remedy: Run "tristore admin health", keep the nodes' logs and index drives, and check their memory.
       - alert: TristoreSiteDark
         expr: max by (site) (tristore_cluster_site_dark) == 1
         for: 1m

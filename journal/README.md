@@ -23,6 +23,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A blocked log kept nodes on a deposed control leader](bug-blocked-log-keeps-deposed-leader.md)
 - [Bucket configurations exceeded a small `memory_limit`](bug-bucket-configurations-exceeded-memory-limit.md)
 - [DeleteBucket dropped all uploads of a range in one command](bug-bucket-deletion-drops-uploads-at-once.md)
+- [A command that was damaged in its leader reached all replicas](bug-damaged-command-reached-all-replicas.md)
 - [`admin buckets` omitted delete markers](bug-bucket-usage-omits-delete-markers.md)
 - [A bulk deletion overflowed the buffer of the change log](bug-bulk-deletion-overflowed-change-buffer.md)
 - [Concurrent DeleteObjects requests exceeded memory_limit](bug-bulk-deletions-exceed-memory.md)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -172,6 +173,12 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 	}
 	for i, op := range operations {
 		request.Mutations[i] = op.mutation
+	}
+	if c.config.Source.Map().Supports(release.CommandChecksums) {
+		request.Checksums = make([]uint64, len(operations))
+		for i, mutation := range request.Mutations {
+			request.Checksums[i] = request.ComputeMutationChecksum(mutation)
+		}
 	}
 	indexpb.MutateMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 }

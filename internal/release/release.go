@@ -29,6 +29,9 @@ const (
 // of control, which replays the logs of earlier releases.
 const Baseline = Release040
 
+// CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
+const CommandChecksums = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

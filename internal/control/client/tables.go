@@ -11,12 +11,16 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
 func (c *Client) execute(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
 	command.ClusterId = c.config.Identity.ClusterID()
 	command.RequestId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.requestOrigin), c.requestSequence.Add(1))
+	if c.Map().Supports(release.CommandChecksums) {
+		command.Checksum = command.ComputeChecksum()
+	}
 	result, err := callLeader(ctx, c, control.ExecuteMethod, command)
 	if err != nil {
 		return nil, err

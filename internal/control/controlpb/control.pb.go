@@ -159,8 +159,10 @@ type Command struct {
 	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
 	// The random part of the ID of a bucket that change_map creates. Set by the leader, and zero before cluster version 5.
 	BucketIdIncrement uint32 `protobuf:"varint,20,opt,name=bucket_id_increment,json=bucketIdIncrement,proto3" json:"bucket_id_increment,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless zero, it covers the fields that the leader does not set. Needs release.CommandChecksums.
+	Checksum      uint64 `protobuf:"fixed64,25,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -310,6 +312,13 @@ func (x *Command) GetExpectedQuarantinedMs() int64 {
 func (x *Command) GetBucketIdIncrement() uint32 {
 	if x != nil {
 		return x.BucketIdIncrement
+	}
+	return 0
+}
+
+func (x *Command) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -1807,7 +1816,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\x96\x05\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb2\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1826,7 +1835,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x12,\n" +
 	"\x11restore_bucket_id\x18\x15 \x01(\x04H\x00R\x0frestoreBucketId\x126\n" +
 	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMs\x12.\n" +
-	"\x13bucket_id_increment\x18\x14 \x01(\rR\x11bucketIdIncrementB\v\n" +
+	"\x13bucket_id_increment\x18\x14 \x01(\rR\x11bucketIdIncrement\x12\x1a\n" +
+	"\bchecksum\x18\x19 \x01(\x06R\bchecksumB\v\n" +
 	"\toperation\"\x80\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +

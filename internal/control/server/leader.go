@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -119,6 +120,9 @@ func (l *leader) readExtents(ctx context.Context, read func(state.Lister) error)
 
 func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
 	command.FormatVersion, command.NowMs = state.FormatVersion, l.timeSource.Now().UnixMilli()
+	if command.Checksum == 0 && l.getMap().Supports(release.CommandChecksums) {
+		command.Checksum = command.ComputeChecksum()
+	}
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode a control command: %w", err)
@@ -129,6 +133,10 @@ func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*cont
 	result, err := l.host.Propose(ctx, control.GroupID, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("propose a control command of %d bytes: %w", len(encoded), err)
+	}
+	if err, isDamaged := result.(error); isDamaged {
+		l.logger.Error("a control command was damaged in memory; check the memory of this node and of the sender", "error", err)
+		return nil, err
 	}
 	return result.(*controlpb.Result), nil
 }

@@ -13,6 +13,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -29,6 +30,9 @@ const FormatVersion = 1
 
 // resultRetention is the number of results kept to recognize retried requests.
 const resultRetention = 1 << 18
+
+// ErrDamagedCommand is the result of a command that was skipped. Its sender repeats it.
+var ErrDamagedCommand = errors.New("the command does not match its sender's checksum")
 
 // Reader reads rows. Values are valid until the next call.
 type Reader interface {
@@ -128,11 +132,14 @@ func (m *Machine) Snapshot() (*cluster.Map, map[uint32]*clusterpb.GroupSummary) 
 	return m.publishedMap, maps.Clone(m.summaries)
 }
 
-// Apply implements replication.StateMachine. The result is a *controlpb.Result.
+// Apply implements replication.StateMachine. The result is a *controlpb.Result, or ErrDamagedCommand.
 func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 	command, err := DecodeCommand(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode the control command at index %d: %w", batch.Index(), err)
+	}
+	if command.IsDamaged() {
+		return ErrDamagedCommand, nil
 	}
 	result, err := m.Execute(batch, command)
 	if err != nil {

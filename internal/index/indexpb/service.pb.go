@@ -1155,8 +1155,10 @@ type WriterBatch struct {
 	Mutations         []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	RelayToNodeId     uint32                 `protobuf:"varint,4,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`          // The store passes the batch to this node, which the client cannot reach.
 	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // That of the client's map. A store that has not applied this fence serves nothing.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty, or one per mutation, which also covers writer_id and watermark. Needs release.CommandChecksums.
+	Checksums     []uint64 `protobuf:"fixed64,20,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriterBatch) Reset() {
@@ -1222,6 +1224,13 @@ func (x *WriterBatch) GetFencedIncarnation() uint64 {
 		return x.FencedIncarnation
 	}
 	return 0
+}
+
+func (x *WriterBatch) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
 }
 
 // Read is a linearizable read of the range that owns key. Scans start at key, and stop at the
@@ -2773,13 +2782,14 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vPartVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x02 \x01(\x06R\tversionId\"\xd8\x01\n" +
+	"version_id\x18\x02 \x01(\x06R\tversionId\"\xf6\x01\n" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
 	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x96\x06\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\x12\x1c\n" +
+	"\tchecksums\x18\x14 \x03(\x06R\tchecksums\"\x96\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +

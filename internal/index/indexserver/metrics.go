@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	admittedMutations prometheus.Counter
 	refusedMutations  prometheus.Counter
+	damagedCommands   prometheus.Counter
 	reads             prometheus.Counter
 	splits            *prometheus.CounterVec
 	moves             prometheus.Counter
@@ -24,6 +25,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		refusedMutations: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_refused_mutations_total", Help: "Attempts refused for the write limit, a full queue or low space.",
+		}),
+		damagedCommands: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_damaged_commands_total", Help: "Commands that this store proposed, and skipped because of a wrong checksum.",
 		}),
 		reads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_reads_total", Help: "Linearizable reads that this store served.",

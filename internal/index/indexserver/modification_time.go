@@ -25,6 +25,8 @@ func (s *Server) raiseModificationTimes(rangeID uint64, mutations []*indexpb.Mut
 		}
 		var object indexpb.Object
 		if indexpb.DecodeRow(mutation.Row, &object) == nil {
+			mutation = mutation.CloneVT() // See encodeCommand.
+			mutations[i] = mutation
 			object.ModifiedMs = minMs
 			mutation.ModifiedMs = object.ModifiedMs
 			mutation.Row = indexpb.EncodeRow(&object)

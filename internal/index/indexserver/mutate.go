@@ -7,7 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // commandOutcome is the outcome of the command that holds one range's share of a request.
@@ -126,11 +126,15 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 		}
 	}
 	raisedIndexes := s.raiseModificationTimes(active.id, mutations)
-	command := rangestate.EncodeCommand(request.WriterId, request.Watermark, mutations...)
+	command := encodeCommand(request, admitted, mutations)
 	active.writtenBytes.Add(uint64(len(command)))
 	s.host.ProposeAsync(active.id, command, func(result any, err error) {
 		active.pendingCount.Add(-int64(len(admitted)))
 		results, _ := result.([]indexpb.Result)
+		if err == nil && len(results) != len(admitted) {
+			s.reportDamagedCommand(active.id)
+			err = replication.ErrOutcomeUnknown // The other replicas may have an intact copy.
+		}
 		if err == nil {
 			for _, j := range raisedIndexes {
 				reportRaisedTime(mutations[j], &results[j])

@@ -2,6 +2,7 @@ package rangestate
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,15 +12,32 @@ import (
 
 // A command is the format version, the writer ID, the watermark and the mutation count, followed by
 // length-prefixed mutations. It is not one message, so that a replica decodes it without allocating.
-const commandHeaderSize = 1 + 8 + 8 + 4
+// In checksummedFormatVersion, it ends with the sum of the checksums that the writer gave its mutations.
+const (
+	commandHeaderSize        = 1 + 8 + 8 + 4
+	checksummedFormatVersion = 2
+	commandChecksumSize      = 8
+)
+
+var errDamagedCommand = errors.New("index command does not match its checksum")
 
 // EncodeCommand returns the command that applies one writer's mutations in order.
 func EncodeCommand(writerID, watermark uint64, mutations ...*indexpb.Mutation) []byte {
-	size := commandHeaderSize
+	return encodeMutations(indexpb.FormatVersion, writerID, watermark, mutations)
+}
+
+// EncodeChecksummedCommand is EncodeCommand for a command that the replicas skip unless checksum is the sum of
+// indexpb.WriterBatch.ComputeMutationChecksum over the mutations.
+func EncodeChecksummedCommand(writerID, watermark, checksum uint64, mutations ...*indexpb.Mutation) []byte {
+	return binary.BigEndian.AppendUint64(encodeMutations(checksummedFormatVersion, writerID, watermark, mutations), checksum)
+}
+
+func encodeMutations(formatVersion byte, writerID, watermark uint64, mutations []*indexpb.Mutation) []byte {
+	size := commandHeaderSize + commandChecksumSize
 	for _, mutation := range mutations {
 		size += protowire.SizeBytes(mutation.SizeVT())
 	}
-	encoded := append(make([]byte, 0, size), indexpb.FormatVersion)
+	encoded := append(make([]byte, 0, size), formatVersion)
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, writerID), watermark)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(mutations)))
 	for _, mutation := range mutations {
@@ -39,15 +57,36 @@ type command struct {
 	remainder           []byte
 }
 
+// parseCommand fails with errDamagedCommand, or with another error for a format that this release lacks.
 func parseCommand(encoded []byte) (command, error) {
-	if len(encoded) < commandHeaderSize || encoded[0] != indexpb.FormatVersion {
-		return command{}, fmt.Errorf("index command of %d bytes starts with %x, expected a header with format version %d",
-			len(encoded), encoded[:min(1, len(encoded))], indexpb.FormatVersion)
+	if len(encoded) < commandHeaderSize || encoded[0] != indexpb.FormatVersion && encoded[0] != checksummedFormatVersion {
+		return command{}, fmt.Errorf("index command of %d bytes starts with %x, expected a header with format version %d or %d",
+			len(encoded), encoded[:min(1, len(encoded))], indexpb.FormatVersion, checksummedFormatVersion)
 	}
-	return command{
+	parsed := command{
 		writerID: binary.BigEndian.Uint64(encoded[1:]), watermark: binary.BigEndian.Uint64(encoded[9:]),
 		mutationCount: int(binary.BigEndian.Uint32(encoded[17:])), remainder: encoded[commandHeaderSize:],
-	}, nil
+	}
+	if encoded[0] == checksummedFormatVersion && !parsed.cutChecksum() {
+		return command{}, errDamagedCommand
+	}
+	return parsed, nil
+}
+
+// cutChecksum removes the checksum from the remainder, and reports whether it matches.
+func (c *command) cutChecksum() bool {
+	var checksum uint64
+	trailer := c.remainder
+	for range c.mutationCount {
+		mutation, size := protowire.ConsumeBytes(trailer)
+		if size < 0 {
+			return false
+		}
+		checksum += indexpb.ComputeEncodedMutationChecksum(c.writerID, c.watermark, mutation)
+		trailer = trailer[size:]
+	}
+	c.remainder = c.remainder[:len(c.remainder)-len(trailer)]
+	return len(trailer) == commandChecksumSize && binary.BigEndian.Uint64(trailer) == checksum
 }
 
 // decodeNext reuses the memory of mutation's key and row.

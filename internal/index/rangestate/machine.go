@@ -13,6 +13,7 @@
 package rangestate
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -60,8 +61,12 @@ func Load(view View) (*Machine, error) {
 }
 
 // Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
+// It skips a command that does not match its checksum, and then returns no result.
 func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 	command, err := parseCommand(encoded)
+	if errors.Is(err, errDamagedCommand) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
