@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/admin"
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/recovery"
@@ -24,10 +26,10 @@ func newAttestCommand(flags *adminFlags) *cobra.Command {
 		Use: "attest NODE...", Short: "Restore a quorum by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
 		Long: `Restore a quorum by attesting that the nodes' disks were not rolled back.
 
-After a restart, a group needs six voters whose stores are proved to be current. With a site and one
-more voter gone, or without the witnesses of a store, the index or the control group stays
-unavailable. Name the surviving voters. Do not attest a node whose index directory was restored from
-a snapshot or a backup: that can lose acknowledged writes.
+A restarted store proves that it is current by witnesses in all three sites, or by witnesses in two
+sites that have kept running. Without them it may have been restored from a copy, so its groups wait,
+and 'tristore admin health' prints this command with the nodes to name. Do not attest a node whose
+index directory was restored from a snapshot or a backup: that can lose acknowledged writes.
 
 A store that is known to be rolled back is refused, and a contradicted replica stays stopped, unless
 you add --accept-data-loss. That is a metadata recovery from the rows of the running voters: it replaces
@@ -68,6 +70,22 @@ It uses the admin certificate in the security directory, and works without a con
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "continue with stores that are known to lack acknowledged writes")
 	addLostFlag(command, flags, &lostNodeNames)
 	return command
+}
+
+// completeAttestCommand adds the cluster file to the attest command that ends remedy, if there is one.
+func (f *adminFlags) completeAttestCommand(remedy string) string {
+	if !strings.HasSuffix(remedy, adminapi.AttestationSuffix) || f.configPath == defaultConfigPath {
+		return remedy
+	}
+	return remedy + " --config " + quoteShellWord(f.configPath)
+}
+
+func quoteShellWord(word string) string {
+	const plainCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789/._-"
+	if strings.Trim(word, plainCharacters) == "" {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }
 
 // attestNodes returns the number of confirmed replicas of each node that answered.

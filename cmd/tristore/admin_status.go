@@ -37,17 +37,21 @@ func newStatusCommand(flags *adminFlags) *cobra.Command {
 				return err
 			})
 			err = calls.Wait()
-			return report, convertQuorumError(err)
+			return report, flags.completeRemedies(report.Findings, err)
 		},
 		print:       printStatus,
 		checkResult: func(report statusReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "status", Short: "Show health, redundancy, sites, quorums, capacity and throughput"})
 }
 
-// convertQuorumError makes the lack of a quorum a critical result instead of a failed request.
-func convertQuorumError(err error) error {
+// completeRemedies makes an attest command in findings or in err work as printed. It returns err, with the lack of a
+// quorum as a critical result instead of a failed request.
+func (f *adminFlags) completeRemedies(findings []adminapi.Finding, err error) error {
+	for index := range findings {
+		findings[index].Remedy = f.completeAttestCommand(findings[index].Remedy)
+	}
 	if errors.Is(err, adminapi.ErrNoQuorum) {
-		return resultError{"health is critical: " + err.Error(), exitCritical}
+		return resultError{"health is critical: " + f.completeAttestCommand(err.Error()), exitCritical}
 	}
 	return err
 }
@@ -140,7 +144,7 @@ func newHealthCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[healthReport]{
 		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (healthReport, error) {
 			status, err := adminapi.GetStatus.Call(ctx, client, adminapi.Empty{})
-			return healthReport{status.Health, status.Findings}, convertQuorumError(err)
+			return healthReport{status.Health, status.Findings}, flags.completeRemedies(status.Findings, err)
 		},
 		print: func(output io.Writer, report healthReport) {
 			fmt.Fprintln(output, report.Health)

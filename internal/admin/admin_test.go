@@ -297,6 +297,9 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID); err == nil {
 			f.t.Error("a node attested another node")
 		}
+		if named := f.FindAttestation(call(f, adminapi.GetStatus, adminapi.Empty{}), nil); !slices.Equal(named, []int{restarted}) {
+			f.t.Errorf("the attest command names the nodes %v, expected only %d", named, restarted)
+		}
 		transport := rpc.New(rpc.Config{
 			NodeID: pki.AdminNodeID, Resolve: f.Node(5).Control.ResolveAddress,
 			Dial: func(ctx context.Context, address string) (net.Conn, error) {

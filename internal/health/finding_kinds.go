@@ -28,7 +28,7 @@ var (
 	indexLost = defineKind("INDEX_LOST", critical, "no reachable store has a replica of some index keys",
 		"Start the nodes of their cell with their original index drives. Erase and remove nothing.")
 	evidenceMissing = defineKind("EVIDENCE_MISSING", critical, "a quorum of voters runs, but its restarted replicas cannot prove that they are current",
-		"Start more of the voters. If none can return and no store was restored from a copy, see 'tristore admin attest --help'.")
+		"Start more of the voters. If none can return, see 'tristore admin attest --help'.")
 	replicaContradicted = defineKind("REPLICA_CONTRADICTED", critical, "replicas hold committed writes that their leader lacks",
 		"Other voters were restored from copies. Keep the index drives of these nodes: they may hold the only copy of those writes.")
 	deletionsSuspended = defineKind("DELETIONS_SUSPENDED", critical, "committed metadata may have been lost, so no shard is deleted",

@@ -104,7 +104,7 @@ func (s *Snapshot) addQuorumFindings(findings *findingList, surveyed tier) {
 		}
 	}
 	for _, name := range sortUnique(waitingNames) {
-		findings.add(evidenceMissing, "%s", name)
+		findings.add(s.describeMissingEvidence(), "%s", name)
 	}
 }
 

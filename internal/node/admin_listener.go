@@ -135,6 +135,7 @@ func (n *Node) newAdminHandler() http.Handler {
 	public := http.NewServeMux()
 	public.Handle("GET "+MetricsPath, promhttp.HandlerFor(n, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET "+ScrapeTargetsPath, n.serveScrapeTargets)
+	public.HandleFunc("GET "+adminapi.WaitingNodesPath, n.serveWaitingNodes)
 	public.HandleFunc("GET "+LivenessPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	public.HandleFunc("GET "+ReadinessPath, func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.CheckReady(); err != nil {

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -76,14 +77,15 @@ type Node struct {
 	writer       *writer.Writer
 	packer       *packer.Packer
 
-	storeWitness   *drive.StoreWitness
-	indexBackup    *backup.Service
-	controlBackup  *backup.Service
-	secretCipher   *backup.SecretCipher
-	adminService   *admin.Service
-	erasureReports maintenance.ErasureReports
-	repairService  *repair.Service
-	traceRecorder  trace.Recorder
+	waitingNodeSurveys singleflight.Group
+	storeWitness       *drive.StoreWitness
+	indexBackup        *backup.Service
+	controlBackup      *backup.Service
+	secretCipher       *backup.SecretCipher
+	adminService       *admin.Service
+	erasureReports     maintenance.ErasureReports
+	repairService      *repair.Service
+	traceRecorder      trace.Recorder
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
 

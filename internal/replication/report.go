@@ -22,7 +22,9 @@ type replicaEvidence struct {
 
 // Report describes what the store holds, aggregated by replica set. It wakes no replica.
 func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
+	var isRolledBack bool
 	replicas, err := callOnLoop(h, func() ([]replicaEvidence, error) {
+		isRolledBack = h.evidence.state.IsRolledBack
 		replicas := make([]replicaEvidence, len(h.replicaTable.ordered))
 		for index, r := range h.replicaTable.ordered {
 			replicas[index] = r.collectEvidence()
@@ -33,7 +35,7 @@ func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
 		return nil, err
 	}
 	return &pb.StoreReport{
-		StoreId: h.StoreID(), IsSpaceLow: h.IsSpaceLow(),
+		StoreId: h.StoreID(), IsSpaceLow: h.IsSpaceLow(), IsRolledBack: isRolledBack,
 		ReplicaSets: aggregateReplicaSets(replicas, request), Unready: listUnreadyReplicas(replicas),
 	}, nil
 }

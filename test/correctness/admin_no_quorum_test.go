@@ -19,7 +19,7 @@ func TestStatusRecommendsAttestationForFiveRestartedVoters(t *testing.T) {
 		time.Sleep(maxLostWrites)
 		f.putObjects(1, "photo", 1)
 		f.Kill(f.ListNodes()...)
-		for wipedCount, remedy := range []string{"attest", "recover"} {
+		for wipedCount, remedy := range []string{"attest site2-node2 site2-node3 site3-node1 site3-node2 site3-node3 --confirm", "recover"} {
 			f.WipeIndexDisks(f.ListSite(1)[wipedCount])
 			f.Start(slices.Concat(f.ListSite(1), f.ListSite(2))...)
 			time.Sleep(maxLostWrites)

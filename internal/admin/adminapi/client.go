@@ -53,9 +53,12 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 		if !mayTryNext || ctx.Err() != nil {
 			return response, err
 		}
+		if refusal, hasNoMap := errors.AsType[*noMapError](err); hasNoMap {
+			refusal.url = url
+		}
 		failures = append(failures, err)
 	}
-	return response, summarizeFailures(failures)
+	return response, client.summarizeFailures(ctx, failures)
 }
 
 // probeListener fails unless the node at url responds. A paused node accepts connections, and a change that

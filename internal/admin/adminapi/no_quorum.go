@@ -1,8 +1,14 @@
 package adminapi
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/placement"
 )
@@ -11,6 +17,15 @@ import (
 // Its value is the node's name if it holds a replica of control, and is otherwise empty.
 const WaitingVoterHeader = "Tristore-Waiting-Voter"
 
+// WaitingNodesPath lists, as a JSON array, the names of the nodes whose attestation restores service. Only a node
+// without a cluster map serves it, and without credentials.
+const WaitingNodesPath = "/waiting-nodes"
+
+// AttestationSuffix ends a remedy whose last words are a complete attest command.
+const AttestationSuffix = " --confirm"
+
+const waitingNodesTimeout = 5 * time.Second
+
 // ErrNoQuorum means that nodes run, but none has received a cluster map since it started.
 var ErrNoQuorum = errors.New("control has no quorum")
 
@@ -18,12 +33,46 @@ var ErrNoQuorum = errors.New("control has no quorum")
 type noMapError struct {
 	error
 	voterName string
+	// url is that of the listener.
+	url string
+}
+
+// FormatAttestationRemedy returns the remedy for groups that wait until the named nodes are attested.
+func FormatAttestationRemedy(names []string) string {
+	return "Service resumes unaided when the missing voters return. If they cannot, and none of these nodes was restored from a snapshot or a backup, run: " +
+		"tristore admin attest " + strings.Join(slices.Sorted(slices.Values(names)), " ") + AttestationSuffix
+}
+
+// findAttestationRemedy asks the voters at urls, until one names nodes. Those of release 0.4.0 name none.
+func (c *Client) findAttestationRemedy(ctx context.Context, urls []string) string {
+	for _, url := range urls {
+		names, err := c.listWaitingNodes(ctx, url)
+		if err == nil && len(names) > 0 {
+			return FormatAttestationRemedy(names)
+		}
+	}
+	return "If no more can return and the quorum does not form, see 'tristore admin attest --help'"
+}
+
+func (c *Client) listWaitingNodes(ctx context.Context, url string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, waitingNodesTimeout)
+	defer cancel()
+	response, err := c.sendAnonymousRequest(ctx, url+WaitingNodesPath)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, response.Status)
+	}
+	err = json.NewDecoder(response.Body).Decode(&names)
+	return names, err
 }
 
 // summarizeFailures returns the error of a call that no listener served, with the least destructive remedy that can work.
-func summarizeFailures(failures []error) error {
+func (c *Client) summarizeFailures(ctx context.Context, failures []error) error {
 	const quorumSize = placement.VoterCount/2 + 1
-	var voterNames []string
+	var voterNames, voterURLs []string
 	otherCount := 0
 	for _, failure := range failures {
 		switch refusal, hasNoMap := errors.AsType[*noMapError](failure); {
@@ -31,6 +80,7 @@ func summarizeFailures(failures []error) error {
 			otherCount++
 		case refusal.voterName != "":
 			voterNames = append(voterNames, refusal.voterName)
+			voterURLs = append(voterURLs, refusal.url)
 		}
 	}
 	var remedy string
@@ -38,7 +88,7 @@ func summarizeFailures(failures []error) error {
 	case otherCount == len(failures):
 		return fmt.Errorf("none of %d admin listeners answered:\n%w", len(failures), errors.Join(failures...))
 	case len(voterNames) >= quorumSize:
-		remedy = "If no more can return and the quorum does not form, see 'tristore admin attest --help'"
+		remedy = c.findAttestationRemedy(ctx, voterURLs)
 	case len(failures) < placement.VoterCount:
 		remedy = "Ask every control node, without --endpoint, for a further remedy"
 	default:

@@ -215,8 +215,10 @@ type StoreReport struct {
 	StoreId     uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ReplicaSets []*ReplicaSetReport    `protobuf:"bytes,2,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	// Of all local replicas, whatever the request selects.
-	Unready       []*UnreadyReplicas `protobuf:"bytes,3,rep,name=unready,proto3" json:"unready,omitempty"`
-	IsSpaceLow    bool               `protobuf:"varint,4,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	Unready    []*UnreadyReplicas `protobuf:"bytes,3,rep,name=unready,proto3" json:"unready,omitempty"`
+	IsSpaceLow bool               `protobuf:"varint,4,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	// A witness has contradicted the store, so it refuses an attestation. False before release 0.5.0.
+	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *StoreReport) GetUnready() []*UnreadyReplicas {
 func (x *StoreReport) GetIsSpaceLow() bool {
 	if x != nil {
 		return x.IsSpaceLow
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
 	}
 	return false
 }
@@ -555,13 +564,14 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xd6\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xfc\x01\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12I\n" +
 	"\freplica_sets\x18\x02 \x03(\v2&.tristore.replication.ReplicaSetReportR\vreplicaSets\x12?\n" +
 	"\aunready\x18\x03 \x03(\v2%.tristore.replication.UnreadyReplicasR\aunready\x12 \n" +
 	"\fis_space_low\x18\x04 \x01(\bR\n" +
-	"isSpaceLow\"\x8b\x02\n" +
+	"isSpaceLow\x12$\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"\x8b\x02\n" +
 	"\x10ReplicaSetReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +

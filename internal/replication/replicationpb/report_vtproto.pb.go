@@ -79,6 +79,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r := new(StoreReport)
 	r.StoreId = m.StoreId
 	r.IsSpaceLow = m.IsSpaceLow
+	r.IsRolledBack = m.IsRolledBack
 	if rhs := m.ReplicaSets; rhs != nil {
 		tmpContainer := make([]*ReplicaSetReport, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +307,9 @@ func (this *StoreReport) EqualVT(that *StoreReport) bool {
 		}
 	}
 	if this.IsSpaceLow != that.IsSpaceLow {
+		return false
+	}
+	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -600,6 +604,16 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsSpaceLow {
 		i--
@@ -941,6 +955,9 @@ func (m *StoreReport) SizeVT() (n int) {
 		}
 	}
 	if m.IsSpaceLow {
+		n += 2
+	}
+	if m.IsRolledBack {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1415,6 +1432,26 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSpaceLow = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
