@@ -19,7 +19,7 @@ Two delays added up.
 
 ## Fix
 
-The retry delay begins only when every missing slot has the decodable stripes. An extent that no search has covered ends the pause.
+A slot that has the decodable stripes is [salvaged](bug-lost-stripe-ended-repair-of-quarantined-extent.md), which is no failure and causes no delay. An extent that no search has covered ends the pause.
 
 ## Test
 

@@ -12,16 +12,41 @@ A quarantined extent had an undecodable stripe, and then lost its files one at a
 
 Such an extent must not block a drain, and one predicate selected the extents of both moves and repair. Faults within the durability promise can leave a stripe undecodable that was never acknowledged.
 
+## First fix
+
+The inventory and repair covered those extents, but moves and the scrubber did not. A rebuild that met the lost stripe never cleared its slot, so it was repeated every
+2 minutes, for one missing slot in turn. A sealed extent with a lost stripe had the same endless rebuild, and also blocked every move of its group.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Only let the scrubber read those extents | 4 of 6 runs of the two tests failed. A scrub marks all 12 slots, and each then waits for its turn. |
+| Store the lost block ranges, and count a slot as complete without them | Rejected on paper. The missing bit is what keeps a former drive listed, its files undeleted, and the guards cautious, so each would need a second condition. The ranges need a bound, and damage hints name no block, so they would still mark the slots again. |
+| Keep the slot missing, and record that its rebuild has ended | Chosen. Only the users that ask "is there work?" change: the index of degraded extents, the backlog, and `REPAIR_PENDING`. |
+
 ## Fix
 
-The inventory and repair now cover those extents, at the priority of quarantined ones. Moves still do not copy them, but each change of the group's slots ends the delay of their repair.
+From cluster version 6, a row lists its salvaged shards. A rebuild records one only if every block that it skipped is in a stripe that all unreachable drives together could not complete,
+and if its map has the generation of the task. The record saves work and decides nothing else, so a wrong one costs time and no data:
+
+- Reads never consult it.
+- Each scrub removes it. Repair then verifies every unit of the file against its header, which replaces the ranges, and retries the lost stripes.
+- The inventory removes it if the file is shorter than recorded, or if a drive of the group has returned.
+- The sweep of a former drive removes it after it has supplied blocks.
+
+Control ignores damage hints for a salvaged slot. Otherwise the rebuild of each slot, which reads the lost stripe in all others, would restart theirs.
+
+Moves copy these extents like any other, with the valid blocks of the lost units, and the slot stays missing on its new drive.
+That deleted the separate predicate of moves, and the maintainer's own memory of salvaged slots.
 
 ## Test
 
-`TestQuarantinedExtentWithALostStripeIsRebuilt`. `TestQuarantinedExtentWithALostStripeIsScrubbed` is expected to fail.
+`TestQuarantinedExtentWithALostStripeIsScrubbed`, `TestRebuildAndDrainEndWhileALostStripeStaysReported`, `TestLostStripeDoesNotDelayRebuildsOfFurtherSlots`,
+and the files `salvage_test.go` of repair, scrub and control's state.
 
 ## Cost
 
-Their slots stay missing, so the rebuild of one of them, in turn, is repeated every 2 minutes until the quarantine ends, and logs a warning. A further loss in a missing slot waits for its turn.
-Meanwhile each poll reads all quarantined rows of the group.
-They are not scrubbed, health does not count them, and a drain does not wait for their repair.
+Each scrub reads a salvaged shard once more, and `REPAIR_PENDING` appears meanwhile. A corrupt block that a read finds in such a shard waits for the next scrub.
+The drive that a salvaged slot has left keeps that extent's file, and compares it with its successor at every sweep, until the extent is deleted.
+At cluster version 5, a move waits for a quarantined extent with a lost stripe, and the slots of such extents are rebuilt with the usual retry delay.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -18,6 +19,26 @@ func (m *Map) AddDamageReports(row *clusterpb.Extent, slots erasure.SlotSet) {
 	for slot := range slots.Intersect(row.MissingSlots()).All() {
 		row.DamageReports = append(row.DamageReports, &clusterpb.DamageReport{Slot: uint32(slot), Revision: row.Revision + 1})
 	}
+}
+
+// ApplyDamageHint marks slots missing. It skips the salvaged ones: a hint names no block, and every read of a lost stripe
+// sends one, so their rebuilds would never end. The scrub and the inventory find their further damage.
+func (m *Map) ApplyDamageHint(row *clusterpb.Extent, slots erasure.SlotSet) {
+	slots = slots.Subtract(row.SalvagedSlots())
+	row.InvalidateSlots(slots)
+	m.AddDamageReports(row, slots)
+}
+
+// RetrySalvagedSlots returns the salvaged slots of row to repair, which verifies their files and retries the lost stripes.
+func RetrySalvagedSlots(ctx context.Context, table ExtentTable, row *clusterpb.Extent, slots erasure.SlotSet) error {
+	if slots.Intersect(row.SalvagedSlots()).IsEmpty() {
+		return nil
+	}
+	_, err := ModifyExtent(ctx, table, row, func(current *clusterpb.Extent) bool {
+		current.RemoveSalvagedShards(slots)
+		return true
+	})
+	return err
 }
 
 // KeepDamageReports removes the reports of all other slots from row.

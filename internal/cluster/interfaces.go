@@ -68,7 +68,7 @@ const (
 	CollectableExtents
 	// UnscrubbedExtents satisfy Map.IsScrubDue.
 	UnscrubbedExtents
-	// UncopiedExtents satisfy IsCopiedByMoves, and are in a group with a move that they have not completed.
+	// UncopiedExtents satisfy IsRebuiltByRepair, and are in a group with a move that they have not completed.
 	UncopiedExtents
 	// UnrecoverableExtents are sealed or quarantined and marked unrecoverable, with an epoch at or below the collectable epoch.
 	UnrecoverableExtents

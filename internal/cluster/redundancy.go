@@ -76,7 +76,6 @@ type extentOrClass[Count uint32 | uint64] interface {
 	GetState() clusterpb.Extent_State
 	GetHasProvisionalSeal() bool
 	GetBlockCount() Count
-	GetUnrecoverable() bool
 }
 
 // IsSealedData reports whether an extent, or the extents of a class, count toward the margin: they have a final or a
@@ -85,16 +84,10 @@ func IsSealedData[Count uint32 | uint64, Extents extentOrClass[Count]](extents E
 	return (extents.GetState() == clusterpb.Extent_SEALED || extents.GetHasProvisionalSeal()) && extents.GetBlockCount() > 0
 }
 
-// IsRebuiltByRepair reports whether repair rebuilds the decodable stripes of an extent, or of the extents of a class.
+// IsRebuiltByRepair reports whether rebuilds and moves maintain the decodable stripes of an extent, or of the extents of a class.
 // Undelete and the older recovery points need the quarantined ones.
 func IsRebuiltByRepair[Count uint32 | uint64](extents extentOrClass[Count]) bool {
 	return IsSealedData(extents) || extents.GetState() == clusterpb.Extent_QUARANTINED && extents.GetBlockCount() > 0
-}
-
-// IsCopiedByMoves reports whether moves copy an extent, or the extents of a class. A quarantined one with an undecodable
-// stripe must not block a drain, so repair rebuilds its slot after the move.
-func IsCopiedByMoves[Count uint32 | uint64](extents extentOrClass[Count]) bool {
-	return IsSealedData(extents) || IsRebuiltByRepair(extents) && !extents.GetUnrecoverable()
 }
 
 // ComputeClassMargin returns how many more shards the extents of class can lose when only the
@@ -124,13 +117,12 @@ func CountSlotBlocks(summary *clusterpb.GroupSummary) uint64 {
 	return blockCount
 }
 
-// CountMissingBlocks returns the number of shard blocks that repair has to rebuild in a group. It omits the quarantined
-// extents with an undecodable stripe, whose slots stay missing.
+// CountMissingBlocks returns the number of shard blocks that repair has to rebuild in a group.
 func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
 	var blockCount uint64
 	for _, class := range summary.GetClasses() {
-		if IsCopiedByMoves(class) {
-			blockCount += class.BlockCount * uint64(class.MissingSlots().Count())
+		if IsRebuiltByRepair(class) {
+			blockCount += class.BlockCount * uint64(class.UnrepairedSlots().Count())
 		}
 	}
 	return blockCount

@@ -15,10 +15,14 @@ func FindVerifiedMs(row *clusterpb.Extent) int64 {
 
 // IsScrubbable reports whether the scrubber verifies the extent of row.
 func (m *Map) IsScrubbable(row *clusterpb.Extent) bool {
-	if m.StoredVersion() >= release.Release040 {
-		return IsCopiedByMoves(row)
+	switch version := m.StoredVersion(); {
+	case version >= release.SalvagedShards:
+		return IsRebuiltByRepair(row)
+	case version >= release.Release040:
+		return IsSealedData(row) || IsRebuiltByRepair(row) && !row.Unrecoverable
+	default:
+		return IsSealedData(row) && !row.HasProvisionalSeal
 	}
-	return IsSealedData(row) && !row.HasProvisionalSeal
 }
 
 // ComputeScrubDueAgeMs returns the age at which an extent is due. The rest of scrub_period is for waiting and for the reads.

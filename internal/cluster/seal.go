@@ -30,7 +30,9 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	}
 	untrusted := row.UntrustedSlots()
 	row.SetMissingSlots(s.MissingSlots.Union(untrusted))
+	row.SalvagedShards = nil
 	row.CopiedMoveId = 0
+	row.IsCopySalvaged = false
 	row.ReservedBytes = 0
 	row.BlockCount = s.BlockCount
 	row.Geometry = 0

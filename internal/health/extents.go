@@ -130,10 +130,10 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 	for _, group := range s.Groups {
 		usable, extentCount := cluster.SelectSlots(group, s.IsDriveUsable), progress.BacklogExtents
 		for _, class := range s.summaries[group.Id].GetClasses() {
-			if !cluster.IsCopiedByMoves(class) {
+			if !cluster.IsRebuiltByRepair(class) {
 				continue
 			}
-			if lost := erasure.Geometry(class.Geometry).Slots().Subtract(usable.Subtract(class.MissingSlots())); !lost.IsEmpty() {
+			if lost := erasure.Geometry(class.Geometry).Slots().Subtract(usable.Subtract(class.UnrepairedSlots())); !lost.IsEmpty() {
 				progress.BacklogBytes += countSlotBytes(class) * uint64(lost.Count())
 				progress.BacklogExtents += class.ExtentCount
 			}
@@ -163,7 +163,7 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 			if group.Move != nil && class.CopiedMoveId == group.Move.Id {
 				slotCount--
 			}
-			if cluster.IsCopiedByMoves(class) && slotCount > 0 {
+			if cluster.IsRebuiltByRepair(class) && slotCount > 0 {
 				progress.BacklogBytes += countSlotBytes(class) * uint64(slotCount)
 				progress.BacklogExtents += class.ExtentCount
 			}

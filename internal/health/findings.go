@@ -187,10 +187,10 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		var missing erasure.SlotSet
 		hasUnrecoverable, hasUnsearched := false, false
 		for _, class := range s.summaries[groupID].GetClasses() {
-			if cluster.IsCopiedByMoves(class) {
+			if cluster.IsRebuiltByRepair(class) {
 				missing = missing.Union(s.selectReportedSlots(group, class))
 			}
-			if cluster.IsCopiedByMoves(class) || class.State == clusterpb.Extent_SEALED {
+			if class.State == clusterpb.Extent_SEALED {
 				// The collector assesses an undecodable extent if the index refers to a record that it cannot move out.
 				awaitsSearch := class.RepackReason == clusterpb.RepackReason_UNASSESSED
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable && !awaitsSearch

@@ -57,7 +57,7 @@ func (s *Snapshot) addRecoveryLagFindings(findings *findingList) {
 // writes recovery extents too, so their slots on offline drives would repeat every finding about a node.
 func (s *Snapshot) selectReportedSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) erasure.SlotSet {
 	if class.IsRecovery {
-		return class.MissingSlots().Intersect(cluster.SelectSlots(group, s.IsDriveOnline))
+		return class.UnrepairedSlots().Intersect(cluster.SelectSlots(group, s.IsDriveOnline))
 	}
-	return class.MissingSlots()
+	return class.UnrepairedSlots()
 }

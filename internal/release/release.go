@@ -32,6 +32,10 @@ const Baseline = Release040
 // CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
 const CommandChecksums = Release050
 
+// SalvagedShards adds the record that a slot or a copy lacks only lost stripes, and the scrubs and damage hints of
+// quarantined extents with such a stripe.
+const SalvagedShards = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

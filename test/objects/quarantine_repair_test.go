@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // quarantineObject writes and deletes key, and returns its locator once the extent is quarantined.
@@ -54,7 +53,6 @@ func TestQuarantinedExtentWithALostStripeIsRebuilt(t *testing.T) {
 }
 
 func TestQuarantinedExtentWithALostStripeIsScrubbed(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the flipped bit remains`})
 	runWithLostStripe(t, func(f *fixture, intact *clusterpb.Locator) {
 		shard := drive.LocateShard(f.Node(0).Control.Map(), intact.ExtentId, 11)
 		offset := int64(intact.StripeBlock)*drive.BlockSize + 100

@@ -434,7 +434,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -2688,8 +2688,12 @@ type Extent struct {
 	DamageReports []*DamageReport `protobuf:"bytes,24,rep,name=damage_reports,json=damageReports,proto3" json:"damage_reports,omitempty"`
 	// The object bytes that the repacker will write, until the first seal.
 	ReservedBytes uint64 `protobuf:"varint,25,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The missing slots whose rebuild has ended, because they lack only lost stripes. It needs release.SalvagedShards.
+	SalvagedShards []*SalvagedShard `protobuf:"bytes,28,rep,name=salvaged_shards,json=salvagedShards,proto3" json:"salvaged_shards,omitempty"`
+	// The copy of copied_move_id lacks a lost stripe, so its slot stays missing. It needs release.SalvagedShards.
+	IsCopySalvaged bool `protobuf:"varint,29,opt,name=is_copy_salvaged,json=isCopySalvaged,proto3" json:"is_copy_salvaged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -2904,6 +2908,73 @@ func (x *Extent) GetReservedBytes() uint64 {
 	return 0
 }
 
+func (x *Extent) GetSalvagedShards() []*SalvagedShard {
+	if x != nil {
+		return x.SalvagedShards
+	}
+	return nil
+}
+
+func (x *Extent) GetIsCopySalvaged() bool {
+	if x != nil {
+		return x.IsCopySalvaged
+	}
+	return false
+}
+
+// SalvagedShard is a shard file that holds every stripe that its rebuild could decode with all drives that may return.
+type SalvagedShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	BlockCount    uint32                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"` // Length of the file. It is below that of the extent if the last stripe is lost.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvagedShard) Reset() {
+	*x = SalvagedShard{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvagedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvagedShard) ProtoMessage() {}
+
+func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
+func (*SalvagedShard) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SalvagedShard) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SalvagedShard) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
 // DamageReport keeps a rebuild that began before it from completing its slot.
 type DamageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2915,7 +2986,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2998,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3011,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -2972,7 +3043,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3055,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3068,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3042,6 +3113,8 @@ type ExtentClass struct {
 	Geometry           uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
 	MissingSlotsLow    uint64                 `protobuf:"varint,3,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"`
 	MissingSlotsHigh   []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
+	SalvagedSlotsLow   uint64                 `protobuf:"varint,16,opt,name=salvaged_slots_low,json=salvagedSlotsLow,proto3" json:"salvaged_slots_low,omitempty"` // An erasure.SlotSet: the slots of Extent.salvaged_shards.
+	SalvagedSlotsHigh  []uint64               `protobuf:"fixed64,17,rep,packed,name=salvaged_slots_high,json=salvagedSlotsHigh,proto3" json:"salvaged_slots_high,omitempty"`
 	CopiedMoveId       uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
 	Unrecoverable      bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
 	IsRecovery         bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
@@ -3058,7 +3131,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3143,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3156,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3110,6 +3183,20 @@ func (x *ExtentClass) GetMissingSlotsLow() uint64 {
 func (x *ExtentClass) GetMissingSlotsHigh() []uint64 {
 	if x != nil {
 		return x.MissingSlotsHigh
+	}
+	return nil
+}
+
+func (x *ExtentClass) GetSalvagedSlotsLow() uint64 {
+	if x != nil {
+		return x.SalvagedSlotsLow
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetSalvagedSlotsHigh() []uint64 {
+	if x != nil {
+		return x.SalvagedSlotsHigh
 	}
 	return nil
 }
@@ -3200,7 +3287,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3299,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3312,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3288,7 +3375,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3387,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3400,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3349,7 +3436,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3448,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3461,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3431,7 +3518,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3530,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3543,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -3485,7 +3572,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3584,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3597,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -3790,7 +3877,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xc4\b\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xb8\t\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3821,12 +3908,18 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
 	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\x12E\n" +
 	"\x0edamage_reports\x18\x18 \x03(\v2\x1e.tristore.cluster.DamageReportR\rdamageReports\x12%\n" +
-	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\".\n" +
+	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\x12H\n" +
+	"\x0fsalvaged_shards\x18\x1c \x03(\v2\x1f.tristore.cluster.SalvagedShardR\x0esalvagedShards\x12(\n" +
+	"\x10is_copy_salvaged\x18\x1d \x01(\bR\x0eisCopySalvaged\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\x0f\n" +
-	"\vQUARANTINED\x10\x02\">\n" +
+	"\vQUARANTINED\x10\x02\"D\n" +
+	"\rSalvagedShard\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1f\n" +
+	"\vblock_count\x18\x02 \x01(\rR\n" +
+	"blockCount\">\n" +
 	"\fDamageReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd9\x01\n" +
@@ -3835,13 +3928,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xd0\x04\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xae\x05\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
 	"\x11missing_slots_low\x18\x03 \x01(\x04R\x0fmissingSlotsLow\x12,\n" +
 	"\x12missing_slots_high\x18\n" +
-	" \x03(\x06R\x10missingSlotsHigh\x12$\n" +
+	" \x03(\x06R\x10missingSlotsHigh\x12,\n" +
+	"\x12salvaged_slots_low\x18\x10 \x01(\x04R\x10salvagedSlotsLow\x12.\n" +
+	"\x13salvaged_slots_high\x18\x11 \x03(\x06R\x11salvagedSlotsHigh\x12$\n" +
 	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
 	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12\x1f\n" +
 	"\vis_recovery\x18\x14 \x01(\bR\n" +
@@ -3919,7 +4014,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Versioning)(0),         // 0: tristore.cluster.Versioning
 	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
@@ -3950,14 +4045,15 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*AccessKey)(nil),       // 26: tristore.cluster.AccessKey
 	(*Scope)(nil),           // 27: tristore.cluster.Scope
 	(*Extent)(nil),          // 28: tristore.cluster.Extent
-	(*DamageReport)(nil),    // 29: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),    // 30: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 31: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 32: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 33: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),   // 34: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),    // 35: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),       // 36: tristore.cluster.ClockStep
+	(*SalvagedShard)(nil),   // 29: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),    // 30: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),    // 31: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 32: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 33: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 34: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),   // 35: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),    // 36: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),       // 37: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -3971,7 +4067,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	11, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	10, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	35, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	36, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	16, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	2,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	15, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -3987,17 +4083,18 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	27, // 24: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	6,  // 25: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
 	1,  // 26: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	29, // 27: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	31, // 28: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 29: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 30: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 31: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	36, // 32: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 27: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	29, // 28: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	32, // 29: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	6,  // 30: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	1,  // 31: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	7,  // 32: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	37, // 33: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4012,7 +4109,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

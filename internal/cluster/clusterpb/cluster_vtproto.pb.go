@@ -692,6 +692,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.HasProvisionalSeal = m.HasProvisionalSeal
 	r.UntrustedSlotsLow = m.UntrustedSlotsLow
 	r.ReservedBytes = m.ReservedBytes
+	r.IsCopySalvaged = m.IsCopySalvaged
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -709,6 +710,13 @@ func (m *Extent) CloneVT() *Extent {
 		}
 		r.DamageReports = tmpContainer
 	}
+	if rhs := m.SalvagedShards; rhs != nil {
+		tmpContainer := make([]*SalvagedShard, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SalvagedShards = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -717,6 +725,24 @@ func (m *Extent) CloneVT() *Extent {
 }
 
 func (m *Extent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SalvagedShard) CloneVT() *SalvagedShard {
+	if m == nil {
+		return (*SalvagedShard)(nil)
+	}
+	r := new(SalvagedShard)
+	r.Slot = m.Slot
+	r.BlockCount = m.BlockCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SalvagedShard) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -773,6 +799,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.State = m.State
 	r.Geometry = m.Geometry
 	r.MissingSlotsLow = m.MissingSlotsLow
+	r.SalvagedSlotsLow = m.SalvagedSlotsLow
 	r.CopiedMoveId = m.CopiedMoveId
 	r.Unrecoverable = m.Unrecoverable
 	r.IsRecovery = m.IsRecovery
@@ -787,6 +814,11 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MissingSlotsHigh = tmpContainer
+	}
+	if rhs := m.SalvagedSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SalvagedSlotsHigh = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2110,6 +2142,26 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.ReservedBytes != that.ReservedBytes {
 		return false
 	}
+	if len(this.SalvagedShards) != len(that.SalvagedShards) {
+		return false
+	}
+	for i, vx := range this.SalvagedShards {
+		vy := that.SalvagedShards[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SalvagedShard{}
+			}
+			if q == nil {
+				q = &SalvagedShard{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsCopySalvaged != that.IsCopySalvaged {
+		return false
+	}
 	if this.ErasedBeforeMs != that.ErasedBeforeMs {
 		return false
 	}
@@ -2118,6 +2170,28 @@ func (this *Extent) EqualVT(that *Extent) bool {
 
 func (this *Extent) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Extent)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SalvagedShard) EqualVT(that *SalvagedShard) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Slot != that.Slot {
+		return false
+	}
+	if this.BlockCount != that.BlockCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SalvagedShard) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SalvagedShard)
 	if !ok {
 		return false
 	}
@@ -2240,6 +2314,18 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 	}
 	if this.ReservedBytes != that.ReservedBytes {
 		return false
+	}
+	if this.SalvagedSlotsLow != that.SalvagedSlotsLow {
+		return false
+	}
+	if len(this.SalvagedSlotsHigh) != len(that.SalvagedSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SalvagedSlotsHigh {
+		vy := that.SalvagedSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.IsRecovery != that.IsRecovery {
 		return false
@@ -4480,6 +4566,32 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IsCopySalvaged {
+		i--
+		if m.IsCopySalvaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.SalvagedShards) > 0 {
+		for iNdEx := len(m.SalvagedShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SalvagedShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.ReservedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
 		i--
@@ -4660,6 +4772,49 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SalvagedShard) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SalvagedShard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SalvagedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *DamageReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4809,6 +4964,24 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.SalvagedSlotsHigh) > 0 {
+		for iNdEx := len(m.SalvagedSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SalvagedSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SalvagedSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.SalvagedSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedSlotsLow))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ReservedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
@@ -6097,8 +6270,33 @@ func (m *Extent) SizeVT() (n int) {
 	if m.ReservedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
 	}
+	if len(m.SalvagedShards) > 0 {
+		for _, e := range m.SalvagedShards {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsCopySalvaged {
+		n += 3
+	}
 	if m.ErasedBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SalvagedShard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Slot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	}
+	if m.BlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6192,6 +6390,12 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.ReservedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
+	}
+	if m.SalvagedSlotsLow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SalvagedSlotsLow))
+	}
+	if len(m.SalvagedSlotsHigh) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SalvagedSlotsHigh)*8)) + len(m.SalvagedSlotsHigh)*8
 	}
 	if m.IsRecovery {
 		n += 3
@@ -12382,6 +12586,60 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SalvagedShards = append(m.SalvagedShards, &SalvagedShard{})
+			if err := m.SalvagedShards[len(m.SalvagedShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopySalvaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopySalvaged = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
@@ -12397,6 +12655,95 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ErasedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SalvagedShard) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SalvagedShard: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SalvagedShard: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			m.Slot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockCount", wireType)
+			}
+			m.BlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12983,6 +13330,77 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSlotsLow", wireType)
+			}
+			m.SalvagedSlotsLow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedSlotsLow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SalvagedSlotsHigh = append(m.SalvagedSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SalvagedSlotsHigh) == 0 {
+					m.SalvagedSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SalvagedSlotsHigh = append(m.SalvagedSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSlotsHigh", wireType)
 			}
 		case 20:
 			if wireType != 0 {

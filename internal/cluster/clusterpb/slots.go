@@ -1,6 +1,10 @@
 package clusterpb
 
-import "github.com/tristore/tristore/internal/erasure"
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/erasure"
+)
 
 // RebuildingSlots returns the slots that were replaced and are still being rebuilt.
 func (x *Group) RebuildingSlots() erasure.SlotSet {
@@ -34,9 +38,43 @@ func (x *Extent) UntrustedSlots() erasure.SlotSet {
 // InvalidateSlots records that slots were replaced or damaged.
 func (x *Extent) InvalidateSlots(slots erasure.SlotSet) {
 	x.SetMissingSlots(x.MissingSlots().Union(slots))
+	x.RemoveSalvagedShards(slots)
 	if x.HasProvisionalSeal {
 		x.UntrustedSlotsLow, x.UntrustedSlotsHigh = x.UntrustedSlots().Union(slots).Encode()
 	}
+}
+
+// SalvagedSlots returns the missing slots that lack only lost stripes.
+func (x *Extent) SalvagedSlots() (slots erasure.SlotSet) {
+	for _, shard := range x.GetSalvagedShards() {
+		slots = slots.With(int(shard.Slot))
+	}
+	return slots
+}
+
+// RemoveSalvagedShards returns slots to repair, if they are missing.
+func (x *Extent) RemoveSalvagedShards(slots erasure.SlotSet) {
+	x.SalvagedShards = slices.DeleteFunc(x.SalvagedShards, func(shard *SalvagedShard) bool { return slots.Contains(int(shard.Slot)) })
+}
+
+// UnrepairedSlots returns the missing slots that repair has yet to rebuild.
+func (x *Extent) UnrepairedSlots() erasure.SlotSet {
+	return x.MissingSlots().Subtract(x.SalvagedSlots())
+}
+
+// SalvagedSlots returns the missing slots that lack only lost stripes.
+func (x *ExtentClass) SalvagedSlots() erasure.SlotSet {
+	return erasure.DecodeSlotSet(x.GetSalvagedSlotsLow(), x.GetSalvagedSlotsHigh())
+}
+
+// SetSalvagedSlots replaces SalvagedSlots.
+func (x *ExtentClass) SetSalvagedSlots(slots erasure.SlotSet) {
+	x.SalvagedSlotsLow, x.SalvagedSlotsHigh = slots.Encode()
+}
+
+// UnrepairedSlots returns the missing slots that repair has yet to rebuild.
+func (x *ExtentClass) UnrepairedSlots() erasure.SlotSet {
+	return x.MissingSlots().Subtract(x.SalvagedSlots())
 }
 
 // MissingSlots returns the slots that may lack blocks.

@@ -36,13 +36,10 @@ func (o *Observation) isRebuildMove(group *clusterpb.Group) bool {
 // countMissingBytes returns the bytes that repair has yet to write by slot, or nil if there are none.
 func (o *Observation) countMissingBytes(group *clusterpb.Group) (missingBytes []int64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if !cluster.IsCopiedByMoves(class) {
+		if !cluster.IsRebuiltByRepair(class) {
 			continue
 		}
-		if class.Unrecoverable { // Its copy would never complete.
-			return nil
-		}
-		for slot := range class.MissingSlots().All() {
+		for slot := range class.UnrepairedSlots().All() {
 			if missingBytes == nil {
 				missingBytes = make([]int64, len(group.DriveIds))
 			}

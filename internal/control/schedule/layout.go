@@ -70,10 +70,10 @@ func (o *Observation) countPendingBytes(includesMove func(groupID uint32) bool) 
 	pendingBytes := map[uint64]uint64{}
 	for _, group := range o.Map.Groups {
 		for _, class := range o.Summaries[group.Id].GetClasses() {
-			if !cluster.IsCopiedByMoves(class) {
+			if !cluster.IsRebuiltByRepair(class) {
 				continue
 			}
-			for slot := range class.MissingSlots().Intersect(group.RebuildingSlots()).All() {
+			for slot := range class.UnrepairedSlots().Intersect(group.RebuildingSlots()).All() {
 				pendingBytes[group.DriveIds[slot]] += class.BlockCount * drive.BlockSize
 			}
 		}

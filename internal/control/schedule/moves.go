@@ -97,7 +97,7 @@ func (o *Observation) listLimitedMoves() []*clusterpb.Group {
 // countUncopiedBlocks returns the blocks that the move of group has yet to copy.
 func (o *Observation) countUncopiedBlocks(group *clusterpb.Group) (blockCount uint64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id {
+		if cluster.IsRebuiltByRepair(class) && class.CopiedMoveId != group.Move.Id {
 			blockCount += class.BlockCount
 		}
 	}
@@ -143,7 +143,7 @@ func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement
 func (o *Observation) isGroupHealthy(group *clusterpb.Group) bool {
 	return cluster.AcceptsExtents(group) && cluster.SelectSlots(group, o.Map.IsDriveOnline).Count() == len(group.DriveIds) &&
 		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return cluster.IsSealedData(class) && !class.MissingSlots().IsEmpty()
+			return cluster.IsSealedData(class) && !class.UnrepairedSlots().IsEmpty()
 		})
 }
 

@@ -87,8 +87,11 @@ func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots erasure
 func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterpb.FormerDrive {
 	return slices.DeleteFunc(slices.Clone(group.FormerDrives), func(former *clusterpb.FormerDrive) bool {
 		isLacking := slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			isNeeded := class.State != clusterpb.Extent_QUARANTINED || !class.Unrecoverable
-			return class.HasProvisionalSeal || isNeeded && class.MissingSlots().Contains(int(former.Slot))
+			lacking := class.MissingSlots()
+			if class.State == clusterpb.Extent_QUARANTINED { // No object needs its lost stripes.
+				lacking = class.UnrepairedSlots()
+			}
+			return class.HasProvisionalSeal || lacking.Contains(int(former.Slot))
 		})
 		return !isLacking || o.Map.Drives[former.DriveId].State == clusterpb.Drive_REMOVED || group.DriveIds[former.Slot] == former.DriveId
 	})

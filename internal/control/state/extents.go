@@ -107,20 +107,22 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	return &controlpb.Result{Extents: []*clusterpb.Extent{next}}, m.storeExtent(writer, previous, next)
 }
 
-// isRepairResult reports whether next differs from previous at most by rebuilt slots and by the copy of a move.
+// isRepairResult reports whether next differs from previous at most by rebuilt or salvaged slots, and by the copy of a move.
 func isRepairResult(previous, next *clusterpb.Extent) bool {
 	repaired := previous.CloneVT()
 	repaired.SetMissingSlots(previous.MissingSlots().Intersect(next.MissingSlots()))
-	repaired.CopiedMoveId = next.CopiedMoveId
+	repaired.SalvagedShards = next.SalvagedShards
+	repaired.CopiedMoveId, repaired.IsCopySalvaged = next.CopiedMoveId, next.IsCopySalvaged
 	return repaired.EqualVT(next)
 }
 
-// isScrubResult reports whether next differs from previous at most by damaged slots, wrong parity and the time of the scrub.
+// isScrubResult reports whether next differs from previous at most by damaged or salvaged slots, wrong parity and the time of the scrub.
 func isScrubResult(previous, next *clusterpb.Extent) bool {
 	scrubbed := previous.CloneVT()
 	scrubbed.InvalidateSlots(next.MissingSlots().Intersect(next.UntrustedSlots()))
 	scrubbed.HasWrongParity = previous.HasWrongParity || next.HasWrongParity
 	scrubbed.ScrubbedMs, scrubbed.DamageReports = next.ScrubbedMs, next.DamageReports
+	scrubbed.SalvagedShards = next.SalvagedShards
 	return scrubbed.EqualVT(next)
 }
 
@@ -165,10 +167,7 @@ func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
 		}
 	}
 	for _, damage := range hints.Damage {
-		err := modifyExtent(damage.ExtentId, true, func(row *clusterpb.Extent) {
-			row.InvalidateSlots(damage.Slots())
-			m.workingMap.AddDamageReports(row, damage.Slots())
-		})
+		err := modifyExtent(damage.ExtentId, true, func(row *clusterpb.Extent) { m.workingMap.ApplyDamageHint(row, damage.Slots()) })
 		if err != nil {
 			return err
 		}
@@ -192,10 +191,10 @@ func (m *Machine) markReplacedSlots(writer Writer, previousGroup, nextGroup *clu
 	return scanGroup(writer, nextGroup.Id, 0, func(previous *clusterpb.Extent) error {
 		next := previous.CloneVT()
 		next.InvalidateSlots(replaced)
-		if move != nil && previous.CopiedMoveId == move.Id {
+		if move != nil && previous.CopiedMoveId == move.Id && !previous.IsCopySalvaged {
 			next.SetMissingSlots(next.MissingSlots().Subtract(moved))
 		}
-		next.CopiedMoveId = 0
+		next.CopiedMoveId, next.IsCopySalvaged = 0, false
 		return m.storeExtent(writer, previous, next)
 	})
 }

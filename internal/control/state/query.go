@@ -34,7 +34,7 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 	addKey := func(index workIndex, rank int64) {
 		keys = append(keys, buildWorkKey(index, cluster.ExtentGroupID(row.Id), uint64(max(0, rank)), row.Id))
 	}
-	if cluster.IsSealedData(row) && !row.MissingSlots().IsEmpty() {
+	if cluster.IsSealedData(row) && !row.UnrepairedSlots().IsEmpty() {
 		addKey(degradedIndex, 0)
 	}
 	switch row.State {
@@ -116,7 +116,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 			return nil
 		}
 		isSelected = func(row *clusterpb.Extent) bool {
-			return cluster.IsCopiedByMoves(row) && row.CopiedMoveId != group.Move.Id
+			return cluster.IsRebuiltByRepair(row) && row.CopiedMoveId != group.Move.Id
 		}
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.AbandonedExtents:
@@ -125,10 +125,10 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 	case cluster.DegradedExtents:
 		maxRanks = map[workIndex]int64{degradedIndex: 0}
 		isSelected = func(row *clusterpb.Extent) bool {
-			return cluster.IsRebuiltByRepair(row) && !row.MissingSlots().IsEmpty()
+			return cluster.IsRebuiltByRepair(row) && !row.UnrepairedSlots().IsEmpty()
 		}
 		found, err := l.hasClass(group.Id, func(class *clusterpb.ExtentClass) bool {
-			return class.State == clusterpb.Extent_QUARANTINED && cluster.IsRebuiltByRepair(class) && !class.MissingSlots().IsEmpty()
+			return class.State == clusterpb.Extent_QUARANTINED && cluster.IsRebuiltByRepair(class) && !class.UnrepairedSlots().IsEmpty()
 		})
 		if err != nil {
 			return err

@@ -29,6 +29,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 		RepackReason: row.RepackReason, HasProvisionalSeal: row.HasProvisionalSeal,
 	}
 	class.SetMissingSlots(row.MissingSlots())
+	class.SetSalvagedSlots(row.SalvagedSlots())
 	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
 	if found {
 		class = summary.Classes[index]
@@ -50,7 +51,7 @@ func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
 		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId), cmp.Compare(a.RepackReason, b.RepackReason))
 	return cmp.Or(order, compareBooleans(a.Unrecoverable, b.Unrecoverable), compareBooleans(a.IsRecovery, b.IsRecovery),
-		compareBooleans(a.HasProvisionalSeal, b.HasProvisionalSeal))
+		compareBooleans(a.HasProvisionalSeal, b.HasProvisionalSeal), a.SalvagedSlots().Compare(b.SalvagedSlots()))
 }
 
 func compareBooleans(a, b bool) int {

@@ -238,8 +238,7 @@ func (t *Table) ReportDamage(extentID uint64, slots erasure.SlotSet) {
 	defer t.mutex.Unlock()
 	if row := t.rows[extentID]; row != nil {
 		previous := row.CloneVT()
-		row.InvalidateSlots(slots)
-		if t.source.Map().AddDamageReports(row, slots); !row.EqualVT(previous) {
+		if t.source.Map().ApplyDamageHint(row, slots); !row.EqualVT(previous) {
 			row.Revision++
 		}
 	}

@@ -27,6 +27,7 @@ const timeSlice = 3 * time.Second
 type rebuild struct {
 	*target
 	destination drive.Shard
+	generation  uint64
 	blockCount  uint32
 	missing     erasure.SlotSet
 	response    repairpb.RebuildResponse
@@ -60,7 +61,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 		return response, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
-	r := &rebuild{target: t, blockCount: request.BlockCount, syncedEnd: request.FirstBlock, missing: request.MissingSlots(), destination: drive.Shard{
+	r := &rebuild{target: t, generation: request.GroupGeneration, blockCount: request.BlockCount, syncedEnd: request.FirstBlock, missing: request.MissingSlots(), destination: drive.Shard{
 		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
 	}}
 	existingBlockCount, err := s.prepareDestination(ctx, r.destination, request.GroupGeneration)
@@ -85,7 +86,13 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if r.response.NextBlock < r.blockCount {
 		return &r.response, nil
 	}
-	return &r.response, s.closeDestination(ctx, r.destination)
+	if err := s.closeDestination(ctx, r.destination); err != nil {
+		return nil, err
+	}
+	if request.HasLostStripe || r.response.HasLostStripe {
+		r.response.FileBlockCount, err = s.drives.Sync(ctx, r.destination)
+	}
+	return &r.response, err
 }
 
 // closeDestination releases the file's preallocated space, and no block. The extent's length rests on the control leader
@@ -181,13 +188,36 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 	r.missing = r.missing.Union(r.failedSources)
 	r.failedSources = erasure.SlotSet{}
 	row := &clusterpb.Extent{Id: r.ExtentId, Geometry: r.Geometry, BlockCount: r.blockCount}
+	// With another map, the reader would consult other drives than those that may hold the stripe.
+	isMapCurrent := r.service.config.Source.Map().Groups[cluster.ExtentGroupID(r.ExtentId)].GetGeneration() == r.generation
 	unit, nextPosition, err := r.service.config.Reader.RecoverUnit(ctx, r.class, row, r.slot, position)
 	if nextPosition <= position || ctx.Err() != nil {
 		return nil, 0, cmp.Or(ctx.Err(), err)
 	}
 	r.countInterSiteBytes(r.online, int(nextPosition-position)*drive.BlockSize)
-	r.response.HasLostStripe = r.response.HasLostStripe || errors.Is(err, format.ErrCorrupt)
-	return unit, nextPosition, nil
+	if !errors.Is(err, format.ErrCorrupt) {
+		return unit, nextPosition, nil
+	}
+	r.response.HasLostStripe = true
+	if !isMapCurrent {
+		return nil, nextPosition, nil
+	}
+	return nil, nextPosition, r.skipLostUnit(ctx, position, nextPosition)
+}
+
+// skipLostUnit counts the blocks from start to end as lost. A move first copies the valid ones among them, because
+// its source may be removed, and a drive that returns may still complete the stripe.
+func (r *rebuild) skipLostUnit(ctx context.Context, start, end uint32) error {
+	if source := r.locateShard(r.slot); source != r.destination {
+		if !r.online.Contains(r.slot) {
+			return nil
+		}
+		if _, err := r.service.restoreShard(ctx, r.class, source, r.destination, start, end); err != nil {
+			return err
+		}
+	}
+	r.response.LostBlockCount += end - start
+	return nil
 }
 
 func (r *rebuild) queueWrite(ctx context.Context, position uint32, unit []byte) error {

@@ -413,12 +413,14 @@ func TestLostStripeDoesNotDelayRebuildsOfFurtherSlots(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * maxRetryDelay) // The reads have marked further slots.
+		f.waitUntilSalvaged(stored, erasure.SlotSetOf(slots...))
 		var retryCount atomic.Int32
 		hook := fault.Hook(func(fault.Point) { retryCount.Add(1) })
 		f.hook.Store(&hook)
-		time.Sleep(maxRetryDelay)
-		if actual := retryCount.Load(); actual > 1 {
-			f.Errorf("the lost stripe was retried %d times in %v, expected at most once", actual, maxRetryDelay)
+		f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slots...)) // As a read of the lost stripe does.
+		time.Sleep(5 * maxRetryDelay)
+		if actual := retryCount.Load(); actual > 0 {
+			f.Errorf("the lost stripe was retried %d times, expected that its rebuild has ended", actual)
 		}
 	})
 }

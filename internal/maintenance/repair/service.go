@@ -14,7 +14,10 @@
 //     current drive show that its slot is complete there, and only at a generation at
 //     which its drive does not hold the slot. A rebuild first fences its destination at the current
 //     generation, so a delayed deletion cannot remove a file that has become current again.
-//  4. Every step is idempotent, so any number of nodes may believe that they are the maintainer.
+//  4. A slot that lacks only lost stripes is recorded as salvaged, which ends its rebuild. It stays missing, and no read
+//     consults that record. A stripe that unreachable drives could complete is not lost. Each scrub, the return of one of
+//     the group's drives, and blocks from a former drive remove the records, so that the lost stripes are retried.
+//  5. Every step is idempotent, so any number of nodes may believe that they are the maintainer.
 package repair
 
 import (

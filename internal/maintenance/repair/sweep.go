@@ -148,9 +148,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 		switch {
 		case row.MissingSlots().Union(row.UntrustedSlots()).Contains(file.Slot):
 			delete(s.quarantine, shard)
-			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); clusterMap.IsDriveOnline(current.DriveID) {
-				firstErr = cmp.Or(firstErr, s.restoreShard(ctx, drive.ClassRepairCritical, shard, current, findFirstNeededBlock(clusterMap, row), blockCount))
-			}
+			firstErr = cmp.Or(firstErr, s.restoreNeededBlocks(ctx, clusterMap, row, shard, blockCount))
 		case state.Group.Move.GetDestinationDriveId() == address.DriveID && int(state.Group.Move.GetSlot()) == file.Slot:
 			delete(s.quarantine, shard)
 		case s.quarantine.HasEnded(shard, now, state.QuarantinePeriod, state.ClockHistory):
@@ -170,7 +168,7 @@ func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, 
 		if !clusterMap.IsDriveOnline(current.DriveID) {
 			return nil
 		}
-		if err := s.restoreShard(ctx, drive.ClassRepair, shard, current, 0, blockCount); err != nil {
+		if _, err := s.restoreShard(ctx, drive.ClassRepair, shard, current, 0, blockCount); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -24,9 +25,6 @@ const (
 
 // errDamageReported ends a task whose slot needs another pass. Any read of a block that is not yet rebuilt causes it.
 var errDamageReported = errors.New("damage was reported during the rebuild")
-
-// errLostStripe reports a rebuild that has written every decodable unit, in an extent with a stripe that no drives can complete.
-var errLostStripe = errors.New("the extent has a lost stripe")
 
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
@@ -52,7 +50,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
 	slots := slices.Collect(findRebuildableSlots(row, t.online).All())
 	stepCount := len(slots)
-	if move := group.Move; move != nil && cluster.IsCopiedByMoves(row) && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
+	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
 	}
 	if stepCount == 0 {
@@ -75,7 +73,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 }
 
 func findRebuildableSlots(row *clusterpb.Extent, online erasure.SlotSet) erasure.SlotSet {
-	return row.MissingSlots().Intersect(erasure.Geometry(row.Geometry).Slots()).Intersect(online)
+	return row.UnrepairedSlots().Intersect(erasure.Geometry(row.Geometry).Slots()).Intersect(online)
 }
 
 // restoresShard is false for the copy of a shard that its slot has.
@@ -112,7 +110,7 @@ func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildR
 	}
 	request := &repairpb.RebuildRequest{
 		Target: target, DestinationDriveId: t.destination.DriveID, GroupGeneration: t.group.Generation,
-		FirstBlock: progress.NextBlock, BlockCount: t.row.BlockCount,
+		FirstBlock: progress.NextBlock, BlockCount: t.row.BlockCount, HasLostStripe: progress.HasLostStripe,
 	}
 	request.SetMissingSlots(t.row.MissingSlots())
 	request.SetSecondarySlots(progress.SecondarySlots())
@@ -136,6 +134,8 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 		}
 		total.NextBlock, total.HasLostStripe = response.NextBlock, total.HasLostStripe || response.HasLostStripe
 		total.UndecodableBlockCount += response.UndecodableBlockCount
+		total.LostBlockCount += response.LostBlockCount
+		total.FileBlockCount = response.FileBlockCount
 		total.SetSecondarySlots(total.SecondarySlots().Intersect(response.SecondarySlots()))
 	}
 	return total, nil
@@ -151,51 +151,64 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	}
 	t.secondarySlots = response.SecondarySlots()
 	s.config.Hook.Reach(PointBeforeRecord)
-	modify := func(row *clusterpb.Extent) bool { return t.recordCompletion(s.config.Source.Map(), row) }
-	var incompleteErr error
-	if response.UndecodableBlockCount > 0 {
-		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
-		if response.HasLostStripe {
-			incompleteErr = fmt.Errorf("%w: %w", errLostStripe, incompleteErr)
-		}
-		modify = func(row *clusterpb.Extent) bool {
-			isNew := !row.Unrecoverable && response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN
-			row.Unrecoverable, row.MeasuredMs = true, 0          // The collector moves the other records out.
-			row.RepackReason = clusterpb.RepackReason_UNASSESSED // Until then, no object is known to be lost.
-			return isNew
-		}
-	}
-	row, err := cluster.ModifyExtent(ctx, s.config.Table, t.row, modify)
+	isComplete := response.UndecodableBlockCount == 0
+	isSalvaged := !isComplete && response.LostBlockCount == response.UndecodableBlockCount && s.config.Source.Map().Supports(release.SalvagedShards)
+	row, err := cluster.ModifyExtent(ctx, s.config.Table, t.row, func(row *clusterpb.Extent) bool {
+		isMarked := response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN && markUnrecoverable(row)
+		return (isComplete || isSalvaged) && t.recordCompletion(s.config.Source.Map(), row, response) || isMarked
+	})
 	switch {
 	case errors.Is(err, cluster.ErrExtentNotFound):
 		return nil, nil
 	case err != nil:
 		return t.row, fmt.Errorf("record result: %w", err)
-	case incompleteErr == nil && !t.isCopy && cluster.FindSlotsReportedAfter(row, t.row.Revision).Contains(t.slot):
+	case isSalvaged:
+		s.config.Logger.Warn("shard was rebuilt without its undecodable stripes", "extent_id", row.Id, "slot", t.slot, "block_count", response.LostBlockCount)
+	case !isComplete:
+		return row, fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
+	case !t.isCopy && cluster.FindSlotsReportedAfter(row, t.row.Revision).Contains(t.slot):
 		return row, errDamageReported
 	}
-	return row, incompleteErr
+	return row, nil
+}
+
+// markUnrecoverable makes the collector search the index and move the readable records out. It reports whether row has changed.
+func markUnrecoverable(row *clusterpb.Extent) bool {
+	if row.Unrecoverable {
+		return false
+	}
+	row.Unrecoverable, row.MeasuredMs = true, 0
+	row.RepackReason = clusterpb.RepackReason_UNASSESSED // Until the search, no object is known to be lost.
+	return true
 }
 
 // recordCompletion modifies row unless the group or the length has changed. clusterMap is at least as new as row, and
-// a later slot change gives the row a new revision, which rejects the update.
-func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
-	group := clusterMap.Groups[t.group.Id]
+// a later slot change gives the row a new revision, which rejects the update. response lacks at most lost stripes.
+func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent, response *repairpb.RebuildResponse) bool {
+	group, isSalvaged := clusterMap.Groups[t.group.Id], response.UndecodableBlockCount > 0
 	switch {
 	case group.Generation != t.group.Generation || row.BlockCount != t.row.BlockCount:
 		return false
 	case t.isCopy && group.Move.EqualVT(t.group.Move):
-		row.CopiedMoveId = group.Move.Id
+		row.CopiedMoveId, row.IsCopySalvaged = group.Move.Id, isSalvaged
 		return true
-	case !t.isCopy && group.DriveIds[t.slot] == t.destination.DriveID:
+	case t.isCopy || group.DriveIds[t.slot] != t.destination.DriveID:
+		return false
+	case isSalvaged:
+		// Every read of the lost stripe reports damage, so only a scrub can show that this pass has missed some.
+		if row.ScrubbedMs != t.row.ScrubbedMs || !row.UnrepairedSlots().Contains(t.slot) {
+			return false
+		}
+		row.SalvagedShards = append(row.SalvagedShards, &clusterpb.SalvagedShard{Slot: uint32(t.slot), BlockCount: min(response.FileBlockCount, row.BlockCount)})
+		return true
+	default:
 		for slot := range t.secondarySlots.With(t.slot).Subtract(cluster.FindSlotsReportedAfter(row, t.row.Revision)).All() {
 			if group.DriveIds[slot] == t.group.DriveIds[slot] {
 				row.SetMissingSlots(row.MissingSlots().Without(slot))
+				row.RemoveSalvagedShards(erasure.SlotSetOf(slot))
 			}
 		}
 		row.Unrecoverable = row.Unrecoverable && !row.MissingSlots().IsEmpty()
 		return true
-	default:
-		return false
 	}
 }

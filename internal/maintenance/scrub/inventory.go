@@ -107,6 +107,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	}
 	fileLengths, listErr := s.listFileLengths(ctx, groupID)
 	failures := []error{listErr}
+	hasDriveReturned := !inventory.returned.IsEmpty()
 	slices.SortFunc(rows, func(a, b *clusterpb.Extent) int { return cmp.Compare(b.SealedMs, a.SealedMs) })
 	for slot, lengths := range fileLengths {
 		if lengths != nil {
@@ -115,7 +116,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	}
 	lostRecordCounts := map[uint64]int{}
 	for _, row := range rows {
-		failures = append(failures, s.compareFileLengths(ctx, row, fileLengths))
+		failures = append(failures, s.compareFileLengths(ctx, row, fileLengths), s.checkSalvagedShards(ctx, row, fileLengths, hasDriveReturned))
 		if !row.Unrecoverable || row.State == clusterpb.Extent_QUARANTINED {
 			continue
 		}
@@ -236,6 +237,20 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		s.logDamage(row, damaged)
 	}
 	return s.trimFiles(ctx, row, untrimmed.Subtract(result.damaged.Union(result.unresponsive)))
+}
+
+// checkSalvagedShards returns the salvaged slots whose files have shrunk to repair, or all of them if a drive has
+// returned, which may hold blocks of a lost stripe again.
+func (s *Scrubber) checkSalvagedShards(ctx context.Context, row *clusterpb.Extent, fileLengths []map[uint64]uint32, hasDriveReturned bool) error {
+	var retried erasure.SlotSet
+	for _, shard := range row.SalvagedShards {
+		if lengths := fileLengths[shard.Slot]; hasDriveReturned || lengths != nil && lengths[row.Id] < shard.BlockCount {
+			retried = retried.With(int(shard.Slot))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return cluster.RetrySalvagedSlots(ctx, s.config.Table, row, retried)
 }
 
 // reportProvisionalDamage reports the damaged slots unless row has changed: a shorter final seal trims every file.

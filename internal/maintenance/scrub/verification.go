@@ -136,6 +136,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		// Repair can only reproduce what the writer wrote, so the collector moves the records.
 		modified.HasWrongParity = modified.HasWrongParity || hasWrongParity
 		if isFinished {
+			modified.SalvagedShards = nil                     // Repair verifies their files beyond the first lost stripe, and retries that.
 			modified.ScrubbedMs = max(startMs, requestedMs+1) // Control has another clock.
 		}
 		return hasSameSeal(modified)

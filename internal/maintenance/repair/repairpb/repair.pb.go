@@ -128,6 +128,7 @@ type RebuildRequest struct {
 	// Further missing slots to compute from the same source reads, onto their drives in target.
 	SecondarySlotsLow  uint64   `protobuf:"varint,8,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
 	SecondarySlotsHigh []uint64 `protobuf:"fixed64,9,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
+	HasLostStripe      bool     `protobuf:"varint,10,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"` // As in an earlier response for this shard.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -225,6 +226,13 @@ func (x *RebuildRequest) GetSecondarySlotsHigh() []uint64 {
 	return nil
 }
 
+func (x *RebuildRequest) GetHasLostStripe() bool {
+	if x != nil {
+		return x.HasLostStripe
+	}
+	return false
+}
+
 type RebuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks from first_block to next_block are verified and synced, apart from the undecodable ones.
@@ -233,6 +241,9 @@ type RebuildResponse struct {
 	// Blocks that the answering drives cannot decode.
 	UndecodableBlockCount uint32 `protobuf:"varint,1,opt,name=undecodable_block_count,json=undecodableBlockCount,proto3" json:"undecodable_block_count,omitempty"`
 	HasLostStripe         bool   `protobuf:"varint,2,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"` // Some of them cannot be decoded even if all drives answer.
+	// Those of the undecodable blocks that are in such stripes, if the receiver's map has the request's generation.
+	LostBlockCount uint32 `protobuf:"varint,6,opt,name=lost_block_count,json=lostBlockCount,proto3" json:"lost_block_count,omitempty"`
+	FileBlockCount uint32 `protobuf:"varint,7,opt,name=file_block_count,json=fileBlockCount,proto3" json:"file_block_count,omitempty"` // Length of the destination's file, in the last response for a shard with a lost stripe.
 	// The request's secondary slots in which all blocks from first_block to next_block are verified and synced.
 	SecondarySlotsLow  uint64   `protobuf:"varint,4,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
 	SecondarySlotsHigh []uint64 `protobuf:"fixed64,5,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
@@ -289,6 +300,20 @@ func (x *RebuildResponse) GetHasLostStripe() bool {
 		return x.HasLostStripe
 	}
 	return false
+}
+
+func (x *RebuildResponse) GetLostBlockCount() uint32 {
+	if x != nil {
+		return x.LostBlockCount
+	}
+	return 0
+}
+
+func (x *RebuildResponse) GetFileBlockCount() uint32 {
+	if x != nil {
+		return x.FileBlockCount
+	}
+	return 0
 }
 
 func (x *RebuildResponse) GetSecondarySlotsLow() uint64 {
@@ -488,7 +513,7 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\rR\x05class\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\x11R\bpriority\"\x9c\x03\n" +
+	"\bpriority\x18\a \x01(\x11R\bpriority\"\xc4\x03\n" +
 	"\x0eRebuildRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x120\n" +
 	"\x14destination_drive_id\x18\x02 \x01(\x06R\x12destinationDriveId\x12)\n" +
@@ -500,12 +525,16 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\vfirst_block\x18\x06 \x01(\rR\n" +
 	"firstBlock\x12.\n" +
 	"\x13secondary_slots_low\x18\b \x01(\x04R\x11secondarySlotsLow\x120\n" +
-	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"\xf2\x01\n" +
+	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\x12&\n" +
+	"\x0fhas_lost_stripe\x18\n" +
+	" \x01(\bR\rhasLostStripe\"\xc6\x02\n" +
 	"\x0fRebuildResponse\x12\x1d\n" +
 	"\n" +
 	"next_block\x18\x03 \x01(\rR\tnextBlock\x126\n" +
 	"\x17undecodable_block_count\x18\x01 \x01(\rR\x15undecodableBlockCount\x12&\n" +
-	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\x12.\n" +
+	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\x12(\n" +
+	"\x10lost_block_count\x18\x06 \x01(\rR\x0elostBlockCount\x12(\n" +
+	"\x10file_block_count\x18\a \x01(\rR\x0efileBlockCount\x12.\n" +
 	"\x13secondary_slots_low\x18\x04 \x01(\x04R\x11secondarySlotsLow\x120\n" +
 	"\x14secondary_slots_high\x18\x05 \x03(\x06R\x12secondarySlotsHigh\"\x94\x03\n" +
 	"\x11PartialSumRequest\x12/\n" +

@@ -63,6 +63,7 @@ func (m *RebuildRequest) CloneVT() *RebuildRequest {
 	r.MissingSlotsLow = m.MissingSlotsLow
 	r.FirstBlock = m.FirstBlock
 	r.SecondarySlotsLow = m.SecondarySlotsLow
+	r.HasLostStripe = m.HasLostStripe
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -92,6 +93,8 @@ func (m *RebuildResponse) CloneVT() *RebuildResponse {
 	r.NextBlock = m.NextBlock
 	r.UndecodableBlockCount = m.UndecodableBlockCount
 	r.HasLostStripe = m.HasLostStripe
+	r.LostBlockCount = m.LostBlockCount
+	r.FileBlockCount = m.FileBlockCount
 	r.SecondarySlotsLow = m.SecondarySlotsLow
 	if rhs := m.SecondarySlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -267,6 +270,9 @@ func (this *RebuildRequest) EqualVT(that *RebuildRequest) bool {
 			return false
 		}
 	}
+	if this.HasLostStripe != that.HasLostStripe {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -303,6 +309,12 @@ func (this *RebuildResponse) EqualVT(that *RebuildResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LostBlockCount != that.LostBlockCount {
+		return false
+	}
+	if this.FileBlockCount != that.FileBlockCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -530,6 +542,16 @@ func (m *RebuildRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostStripe {
+		i--
+		if m.HasLostStripe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.SecondarySlotsHigh) > 0 {
 		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -621,6 +643,16 @@ func (m *RebuildResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FileBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileBlockCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.LostBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBlockCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.SecondarySlotsHigh) > 0 {
 		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
@@ -890,6 +922,9 @@ func (m *RebuildRequest) SizeVT() (n int) {
 	if len(m.SecondarySlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
 	}
+	if m.HasLostStripe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -914,6 +949,12 @@ func (m *RebuildResponse) SizeVT() (n int) {
 	}
 	if len(m.SecondarySlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
+	}
+	if m.LostBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBlockCount))
+	}
+	if m.FileBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1521,6 +1562,26 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostStripe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostStripe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1700,6 +1761,44 @@ func (m *RebuildResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBlockCount", wireType)
+			}
+			m.LostBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostBlockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileBlockCount", wireType)
+			}
+			m.FileBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileBlockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
