@@ -301,6 +301,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Commit order and garbage collection](commit-order.md)
 - [Work that all nodes start at once](connection-storms.md)
 - [Control: one Raft group for 1,000 nodes and 4 PB](control.md)
+- [Cross-checks: no result from one replica](cross-checks.md)
 - [Dashboard and request trace](dashboard.md)
 - [Deletion proofs](deletion-proofs.md)
 - [Erasure codec](erasure-codec.md)

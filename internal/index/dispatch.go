@@ -185,8 +185,10 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 
 func (c *Client) buildReadBatch(operations []*operation) *indexpb.ReadBatch {
 	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), FencedIncarnation: c.config.Source.Map().GetFencedIncarnation()}
+	request.NeedsDigests = c.config.Source.Map().Supports(release.CrossChecks)
 	for i, op := range operations {
 		request.Reads[i] = op.read
+		op.needsDigest = request.NeedsDigests
 	}
 	return request
 }
@@ -196,6 +198,7 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 	switch {
 	case err == nil && len(response.Results) == len(operations):
 		c.routes.update(response.Routes)
+		voidDamagedResults(operations, response.Results)
 	case !errors.Is(err, rpc.ErrNotSent):
 		failure = &indexpb.Result{Status: indexpb.Status_UNKNOWN}
 	case errors.Is(err, rpc.ErrOverloaded):

@@ -16,13 +16,17 @@ const remoteLeaderID = 2
 
 func runWithRemoteLeader(t *testing.T, roundTrip time.Duration, test func(f *fixture)) {
 	runFixture(t, indextest.Options{SiteRoundTrip: roundTrip}, func(f *fixture) {
-		f.assignLeaders(func(int) uint32 { return remoteLeaderID })
-		f.put("key", 1)
-		time.Sleep(time.Second)
-		f.expectVersion("key", 1) // The client measures the distance between sites.
-		f.expectVersion("key", 1)
+		f.prepareRemoteLeader()
 		test(f)
 	})
+}
+
+func (f *fixture) prepareRemoteLeader() {
+	f.assignLeaders(func(int) uint32 { return remoteLeaderID })
+	f.put("key", 1)
+	time.Sleep(time.Second)
+	f.expectVersion("key", 1) // The client measures the distance between sites.
+	f.expectVersion("key", 1)
 }
 
 func (f *fixture) expectWithin(limit time.Duration, operation func()) {

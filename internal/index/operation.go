@@ -30,6 +30,7 @@ type operation struct {
 	routeUpdateCount  uint64    // Of the route cache, when the destination was chosen.
 	firstRefusalTime  time.Time // Of the first OVERLOADED result of a mutation.
 	needsAllCells     bool      // The stores of the cached route do not know the key.
+	needsDigest       bool      // The result of the last attempt must have a digest.
 
 	mutex       sync.Mutex
 	isInFlight  bool

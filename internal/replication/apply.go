@@ -42,6 +42,9 @@ func (r *replica) startApply() bool {
 	for count < len(r.committedEntries) && hasApplicationCommands(r.committedEntries[count]) {
 		count++
 	}
+	if len(r.viewRecorders) > 0 {
+		count = min(count, 1)
+	}
 	entries := r.committedEntries[:max(count, 1)]
 	if r.committedEntries = r.committedEntries[len(entries):]; len(r.committedEntries) == 0 {
 		r.committedEntries = nil
@@ -149,6 +152,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 func (r *replica) finishApply(entries []*raftpb.Entry) {
 	r.applied = getPosition(entries[len(entries)-1])
 	r.extendLeadership(entries)
+	r.feedViewRecorders()
 	r.markDirty()
 	if r.node != nil {
 		r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})

@@ -120,10 +120,10 @@ func (h *Host) computeSyncDelay(roundInterval time.Duration) time.Duration {
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
-// the next tick. That is so on a follower without quorum reads.
+// the next tick. That is so on a follower without quorum reads and cross-checks.
 func (r *replica) canDeferApply() bool {
 	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
-	if !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount || r.host.tickCount < r.readingEndTick {
+	if !isBusyFollower || len(r.proposals) > 0 || len(r.applyWaiters) > 0 || r.lastApplyTick != r.host.tickCount || r.host.tickCount < r.readingEndTick {
 		return false
 	}
 	byteCount := 0

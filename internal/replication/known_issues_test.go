@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -59,15 +58,5 @@ func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
 		c.put("committed", "old")
 		c.restoreWithoutWitness(func() { c.put("committed", "new") })
 		c.requireValue("committed", "new")
-	})
-}
-
-func TestReplicaWithAWrongRowDoesNotServeIt(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "", expected "a"`})
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		c.put("committed", "a")
-		c.requireConvergence(rootGroupID)
-		requireNoError(t, c.Host(c.WaitForLeader(rootGroupID)).InjectRowLoss(replication.Span{Start: makeRowKey("c"), End: makeRowKey("d")}))
-		c.requireValue("committed", "a")
 	})
 }

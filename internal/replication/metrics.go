@@ -11,7 +11,7 @@ type metrics struct {
 	commands, entries, readRounds, sentMessages, sentEnvelopes prometheus.Counter
 	catchUpBytes                                               prometheus.Counter
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
-	divergedReplicas, slowPeriods                              prometheus.Counter
+	divergedReplicas, slowPeriods, disagreements               prometheus.Counter
 
 	logSyncSeconds prometheus.Histogram
 
@@ -54,7 +54,10 @@ func newMetrics(config *Config) *metrics {
 		Name: prefix + "log_sync_seconds", Help: "Duration of synced log writes.", ConstLabels: labels,
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
-	m.collectors = append(m.collectors, m.logSyncSeconds)
+	m.disagreements = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tristore_" + config.Name + "_replica_disagreements_total", Help: "Times that another replica had another result for the same state.",
+	})
+	m.collectors = append(m.collectors, m.logSyncSeconds, m.disagreements)
 	return m
 }
 

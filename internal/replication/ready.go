@@ -39,7 +39,9 @@ func (r *replica) drainReady() {
 			case raftpb.MsgApp, raftpb.MsgHeartbeat:
 				r.sendRaftMessage(message, r.canDeferRound(message.GetTo()))
 			case raftpb.MsgHeartbeatResp:
-				r.sendRaftMessage(message, r.host.canDeferReadResponse(r.findNodeID(message.GetTo())))
+				if string(message.Context) != localHeartbeatContext {
+					r.sendRaftMessage(message, r.host.canDeferReadResponse(r.findNodeID(message.GetTo())))
+				}
 			default:
 				r.sendRaftMessage(message, false)
 			}

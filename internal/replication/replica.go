@@ -89,6 +89,8 @@ type replica struct {
 	firstComparisonState
 
 	requestState
+	applyWaiters      []*applyWaiter
+	viewRecorders     []*viewRecorder
 	committedEntries  []*raftpb.Entry
 	isApplying        bool
 	lastApplyTick     uint64
@@ -206,9 +208,11 @@ func (r *replica) processInput() {
 	r.drainReady()
 	r.dispatchRequests()
 	r.drainReady()
+	r.commitAwaitedEntries()
 	for r.startApply() {
 		r.drainReady()
 	}
+	r.completeApplyWaiters()
 	r.completeReads()
 	r.completeQuorumReads()
 	r.updateBusyCount()

@@ -167,8 +167,8 @@ func (r *replica) leadFirstTerm() {
 }
 
 // stepLocalHeartbeat makes the replica follow leaderID in its current term, and commit up to
-// commitIndex, whose entry it has.
-func (r *replica) stepLocalHeartbeat(leaderID, commitIndex uint64) {
-	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.term), Commit: &commitIndex})
+// commitIndex, whose entry it has. The response repeats heartbeatContext.
+func (r *replica) stepLocalHeartbeat(leaderID, commitIndex uint64, heartbeatContext ...byte) {
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.term), Commit: &commitIndex, Context: heartbeatContext})
 	r.drainReady()
 }

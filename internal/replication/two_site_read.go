@@ -9,9 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -29,7 +26,7 @@ const (
 )
 
 // ErrReplicasDisagree reports that two replicas returned different results for the same state.
-var ErrReplicasDisagree = errors.New("replicas in two sites disagree")
+var ErrReplicasDisagree = errors.New("replicas disagree")
 
 // TwoSiteQuery defines a read whose result must not rest on one replica.
 type TwoSiteQuery[Query, Result rpc.Message] struct {
@@ -56,7 +53,6 @@ type TwoSiteQuery[Query, Result rpc.Message] struct {
 type TwoSiteReader[Query, Result rpc.Message] struct {
 	host           *Host
 	definition     TwoSiteQuery[Query, Result]
-	disagreements  prometheus.Counter
 	disputedGroups sync.Map // The keys are the group IDs that are in disputes or are being checked.
 	disputes       chan uint64
 	cancel         context.CancelFunc
@@ -68,10 +64,6 @@ func NewTwoSiteReader[Query, Result rpc.Message](host *Host, definition TwoSiteQ
 	ctx, cancel := context.WithCancel(host.ctx)
 	t := &TwoSiteReader[Query, Result]{
 		host: host, definition: definition, disputes: make(chan uint64, maxQueuedDisputes), cancel: cancel,
-		disagreements: promauto.With(host.config.Registerer).NewCounter(prometheus.CounterOpts{
-			Name: "tristore_" + host.config.Name + "_replica_disagreements_total",
-			Help: "Reads before a deletion for which replicas in two sites returned different results.",
-		}),
 	}
 	definition.Method.Handle(host.config.Transport, t.handleSecondRead)
 	t.checker.Go(func() { t.checkDisputedGroups(ctx) })
@@ -83,9 +75,6 @@ func (t *TwoSiteReader[Query, Result]) Close() {
 	t.definition.Method.Unregister(t.host.config.Transport)
 	t.cancel()
 	t.checker.Wait()
-	if registerer := t.host.config.Registerer; registerer != nil {
-		registerer.Unregister(t.disagreements)
-	}
 }
 
 // Read must be called on the leader. It fails with the errors of Host.Read, with ErrReplicasDisagree,
@@ -102,7 +91,7 @@ func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64,
 			return none, err
 		}
 		descriptor := view.Descriptor()
-		appliedIndex, indexErr := view.loadAppliedIndex()
+		applied, indexErr := view.loadAppliedPosition()
 		first, err := t.definition.Evaluate(view, query)
 		view.Close()
 		if err := errors.Join(indexErr, err); err != nil {
@@ -114,7 +103,7 @@ func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64,
 				return none, fmt.Errorf("group %d, node %d: %w", groupID, secondNodeID, ErrReplicasDisagree)
 			}
 		}
-		second, nodeID, err := t.readInOtherSite(ctx, descriptor, appliedIndex, query)
+		second, nodeID, err := t.readInOtherSite(ctx, descriptor, applied.Index, query)
 		if err != nil {
 			return none, err
 		}
@@ -158,11 +147,10 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 
 // shuffleMembers returns the replicas of descriptor in random order, except that those of silent stores are last.
 func (h *Host) shuffleMembers(descriptor *Descriptor) []*pb.Replica {
-	peers := h.ListPeers()
 	var responsive, silent []*pb.Replica
 	for _, i := range rand.Perm(len(descriptor.Replicas)) {
 		member := descriptor.Replicas[i]
-		if slices.ContainsFunc(peers, func(p PeerStatus) bool { return p.NodeID == member.NodeId && p.IsSilent }) {
+		if h.isListedAsSilent(member.NodeId) {
 			silent = append(silent, member)
 		} else {
 			responsive = append(responsive, member)
@@ -230,15 +218,14 @@ func (h *Host) fetchCommitIndex(ctx context.Context, groupID uint64) {
 	}
 }
 
-// loadAppliedIndex returns the index of the last entry that the view's rows include.
-func (v *View) loadAppliedIndex() (uint64, error) {
+// loadAppliedPosition returns the position of the last entry that the view's rows include.
+func (v *View) loadAppliedPosition() (*pb.LogPosition, error) {
 	value, _, err := v.Get(makeStateKey(v.descriptor.GroupId, suffixApplied))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	position := &pb.LogPosition{}
-	err = position.UnmarshalVT(value)
-	return position.Index, err
+	return position, position.UnmarshalVT(value)
 }
 
 func encodeQueryMessage(message rpc.Message) ([]byte, error) {
@@ -248,7 +235,7 @@ func encodeQueryMessage(message rpc.Message) ([]byte, error) {
 }
 
 func (t *TwoSiteReader[Query, Result]) reportDisagreement(groupID uint64, nodeID uint32) {
-	t.disagreements.Inc()
+	t.host.metrics.disagreements.Inc()
 	_, wasDisputed := t.disputedGroups.LoadOrStore(groupID, struct{}{})
 	if wasDisputed {
 		return

@@ -34,3 +34,31 @@ func encodeMessage(message rpc.Message) []byte {
 	}
 	return encoded
 }
+
+// NeedsDigest reports whether a result with status s can come from the rows, and is therefore void without its digest.
+func (s Status) NeedsDigest() bool {
+	return s != Status_WRONG_OWNER && s != Status_OVERLOADED && s != Status_UNKNOWN
+}
+
+// Encode returns the form in which one store passes r to another.
+func (r *Read) Encode() []byte { return encodeMessage(r) }
+
+// ComputeReadDigest returns the Digest of r as the result of encodedRead.
+func (r *Result) ComputeReadDigest(encodedRead []byte) uint64 {
+	return r.computeDigest(xxhash.Sum64(encodedRead))
+}
+
+// computeDigest returns a nonzero hash of requestHash and of the fields of r that are equal on all replicas. It modifies r temporarily.
+func (r *Result) computeDigest(requestHash uint64) uint64 {
+	row, released, digest, route := r.Row, r.Released, r.Digest, r.Details.GetRoute()
+	r.Row, r.Released, r.Digest = nil, nil, 0
+	if route != nil {
+		r.Details.Route = nil
+	}
+	otherFields := encodeMessage(r)
+	r.Row, r.Released, r.Digest = row, released, digest
+	if route != nil {
+		r.Details.Route = route
+	}
+	return max(hashWords(requestHash, xxhash.Sum64(row), xxhash.Sum64(otherFields)), 1)
+}

@@ -1399,6 +1399,7 @@ type ReadBatch struct {
 	RelayToNodeId     uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`          // As in WriterBatch.
 	AllowsFollower    bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`           // A store that does not lead serves the reads too. Needs release.QuorumReads.
 	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // As in WriterBatch.
+	NeedsDigests      bool                   `protobuf:"varint,20,opt,name=needs_digests,json=needsDigests,proto3" json:"needs_digests,omitempty"`                // Two replicas must agree on each result. Needs release.CrossChecks.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1461,12 +1462,20 @@ func (x *ReadBatch) GetFencedIncarnation() uint64 {
 	return 0
 }
 
+func (x *ReadBatch) GetNeedsDigests() bool {
+	if x != nil {
+		return x.NeedsDigests
+	}
+	return false
+}
+
 type Result struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Status        Status                   `protobuf:"varint,1,opt,name=status,proto3,enum=tristore.index.Status" json:"status,omitempty"`
 	Row           []byte                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"` // GET: the stored Object, or a delete marker with NOT_FOUND. LIST_OBJECTS: encoded summaries.
 	Released      []*clusterpb.ExtentBytes `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
 	Details       *Details                 `protobuf:"bytes,4,opt,name=details,proto3" json:"details,omitempty"`
+	Digest        uint64                   `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"` // If the request needs digests: that of the request and this result, without released and details.route.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1527,6 +1536,13 @@ func (x *Result) GetDetails() *Details {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Result) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type Details struct {
@@ -2820,17 +2836,19 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
 	"\fBUCKET_STATE\x10\b\x12\x11\n" +
 	"\rLIST_VERSIONS\x10\x10B\x17\n" +
-	"\x15_below_version_number\"\xb8\x01\n" +
+	"\x15_below_version_number\"\xdd\x01\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
 	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\x12'\n" +
 	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xb8\x01\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\x12#\n" +
+	"\rneeds_digests\x18\x14 \x01(\bR\fneedsDigests\"\xd0\x01\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x9f\x06\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\x16\n" +
+	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\x9f\x06\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +

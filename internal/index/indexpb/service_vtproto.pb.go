@@ -377,6 +377,7 @@ func (m *ReadBatch) CloneVT() *ReadBatch {
 	r.RelayToNodeId = m.RelayToNodeId
 	r.AllowsFollower = m.AllowsFollower
 	r.FencedIncarnation = m.FencedIncarnation
+	r.NeedsDigests = m.NeedsDigests
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -402,6 +403,7 @@ func (m *Result) CloneVT() *Result {
 	r := new(Result)
 	r.Status = m.Status
 	r.Details = m.Details.CloneVT()
+	r.Digest = m.Digest
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1391,6 +1393,9 @@ func (this *ReadBatch) EqualVT(that *ReadBatch) bool {
 	if this.FencedIncarnation != that.FencedIncarnation {
 		return false
 	}
+	if this.NeedsDigests != that.NeedsDigests {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1437,6 +1442,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		}
 	}
 	if !this.Details.EqualVT(that.Details) {
+		return false
+	}
+	if this.Digest != that.Digest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3156,6 +3164,18 @@ func (m *ReadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsDigests {
+		i--
+		if m.NeedsDigests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FencedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIncarnation))
 		i--
@@ -3220,6 +3240,12 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.Details != nil {
 		size, err := m.Details.MarshalToSizedBufferVT(dAtA[:i])
@@ -4834,6 +4860,9 @@ func (m *ReadBatch) SizeVT() (n int) {
 	if m.FencedIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIncarnation))
 	}
+	if m.NeedsDigests {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4866,6 +4895,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.Details != nil {
 		l = m.Details.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Digest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7805,6 +7837,26 @@ func (m *ReadBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsDigests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsDigests = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7987,6 +8039,16 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,3 +100,26 @@ func TestEpochFloorThatIsDamagedInItsLeaderIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestReadThatIsDamagedInItsStoreIsRepeated(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		client, _ := f.NewClient(nil)
+		object := makeObject(8)
+		_, err := client.Put(f.t.Context(), damagedKey, 1, object, index.Conditions{})
+		f.requireSuccess(err)
+		flipKey := func(request *indexpb.ReadBatch) { request.Reads[0].Key[indexkey.BucketIDSize] ^= 1 }
+		leader := f.Server(f.leaderID)
+
+		leader.InterceptReads(damageOnce(f.t, flipKey), keepMessage)
+		f.requireOnlyObject(client, object)
+
+		leader.InterceptReads(keepMessage, damageOnce(f.t, func(response *indexpb.Response) { response.Results[0].Row = indexpb.EncodeRow(makeObject(9)) }))
+		f.requireOnlyObject(client, object)
+
+		// Both replicas of a read before a deletion get the damaged key.
+		leader.InterceptReads(damageOnce(f.t, flipKey), keepMessage)
+		if references, err := client.GetReferences(f.t.Context(), []index.Key{damagedKey}); err != nil || len(references[0].Locators) != 1 {
+			f.t.Errorf("references are %v with error %v, expected one locator", references, err)
+		}
+	})
+}

@@ -17,3 +17,15 @@ func (s *Server) InterceptMutations(damageRequest func(*indexpb.WriterBatch), da
 		return response, err
 	})
 }
+
+// InterceptReads is InterceptMutations for reads.
+func (s *Server) InterceptReads(damageRequest func(*indexpb.ReadBatch), damageResponse func(*indexpb.Response)) {
+	indexpb.ReadMethod.Handle(s.config.Transport, func(ctx context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+		damageRequest(request)
+		response, err := s.handleRead(ctx, request)
+		if err == nil {
+			damageResponse(response)
+		}
+		return response, err
+	})
+}

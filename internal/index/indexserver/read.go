@@ -1,8 +1,10 @@
 package indexserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -24,34 +26,10 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 	if slices.ContainsFunc(request.Reads, precedesDeletion) {
 		return s.readInTwoSites(ctx, request.Reads), nil
 	}
-	type confirmation struct {
-		share *rangeShare
-		err   error
-	}
 	response := newResponse(len(request.Reads))
-	shares := s.divideReads(ctx, request)
-	confirmations := make(chan confirmation, len(shares))
-	for _, share := range shares {
-		setStatus(response, share.indexes, indexpb.Status_UNKNOWN)
-		s.confirmShare(request, share, func(err error) { confirmations <- confirmation{share, err} })
-	}
-	timer := startReplyTimer(ctx)
-	defer timer.Stop()
-	remainingBytes := maxResponseBytes
-	for pendingCount := len(shares); pendingCount > 0; pendingCount-- {
-		select {
-		case confirmed := <-confirmations:
-			if confirmed.err != nil {
-				setStatus(response, confirmed.share.indexes, convertError(confirmed.err))
-			} else if err := s.readShare(request, confirmed.share, response, &remainingBytes); err != nil {
-				s.config.Logger.Error("index read failed", "range", confirmed.share.descriptor.GroupId, "error", err)
-				return nil, err
-			}
-		case <-timer.C:
-			pendingCount = 0
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	batch := &readBatch{server: s, request: request, response: response, remainingBytes: maxResponseBytes}
+	if err := batch.serveShares(ctx, s.divideReads(ctx, request)); err != nil {
+		return nil, err
 	}
 	addRoutes(s, request.Reads, response)
 	if len(request.Reads) == 1 {
@@ -88,27 +66,77 @@ func (s *Server) confirmShare(request *indexpb.ReadBatch, share *rangeShare, don
 	s.host.ReadAnyReplicaAsync(share.descriptor.GroupId, readSet, done)
 }
 
-func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {
-	rangeID := share.descriptor.GroupId
-	view, err := s.host.ReadLocal(rangeID)
-	if err != nil {
-		setStatus(response, share.indexes, convertError(err))
-		return nil
+// readBatch is a request whose shares are served concurrently. Each share writes only its own results.
+type readBatch struct {
+	server   *Server
+	request  *indexpb.ReadBatch
+	response *indexpb.Response
+
+	mutex          sync.Mutex
+	remainingBytes int
+	storeError     error
+}
+
+// serveShares returns shortly before the client's timeout at the latest.
+func (b *readBatch) serveShares(ctx context.Context, shares []*rangeShare) error {
+	replyContext, cancel := context.WithTimeout(ctx, computeReplyTimeout(ctx))
+	defer cancel()
+	var others sync.WaitGroup
+	for i, share := range shares {
+		isCurrent := make(chan error, 1)
+		b.server.confirmShare(b.request, share, func(err error) { isCurrent <- err })
+		if i < len(shares)-1 {
+			others.Go(func() { b.serveShare(replyContext, share, isCurrent) })
+		} else {
+			b.serveShare(replyContext, share, isCurrent)
+		}
 	}
-	defer view.Close()
+	others.Wait()
+	return cmp.Or(b.storeError, ctx.Err())
+}
+
+func (b *readBatch) serveShare(ctx context.Context, share *rangeShare, isCurrent <-chan error) {
+	s := b.server
+	select {
+	case err := <-isCurrent:
+		if err != nil {
+			setStatus(b.response, share.indexes, convertError(err))
+			return
+		}
+	case <-ctx.Done():
+		setStatus(b.response, share.indexes, indexpb.Status_UNKNOWN)
+		return
+	}
 	active := s.findActiveRange(share.descriptor)
-	if plan := active.recordReads(request.Reads, share.indexes); plan != nil && share.isLeader {
+	if plan := active.recordReads(b.request.Reads, share.indexes); plan != nil && share.isLeader {
 		s.startSplitByLoad(active, plan, rangeRates{reads: plan.OfferedRate})
 	}
 	s.metrics.reads.Add(float64(len(share.indexes)))
+	if b.request.NeedsDigests {
+		b.readWithCrossCheck(ctx, share)
+	} else if view, err := s.host.ReadLocal(share.descriptor.GroupId); err == nil {
+		defer view.Close()
+		_ = b.readRows(view, share.indexes) // serveShares returns the error.
+	}
+}
+
+// readRows replaces the results at indexes by those of view.
+func (b *readBatch) readRows(view *replication.View, indexes []int) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	rangeID := view.Descriptor().GroupId
 	reader := rangestate.NewReader(view)
-	for _, i := range share.indexes {
-		read, result := request.Reads[i], response.Results[i]
-		if err := readWithinBudget(reader, read, result, remainingBytes); err != nil {
+	for _, i := range indexes {
+		read, result := b.request.Reads[i], b.response.Results[i]
+		b.remainingBytes += len(result.Row) + result.Details.SizeVT()
+		*result = indexpb.Result{}
+		if err := readWithinBudget(reader, read, result, &b.remainingBytes); err != nil {
+			b.server.config.Logger.Error("index read failed", "range", rangeID, "error", err)
+			b.storeError = err
 			return err
 		}
 		if read.Kind == indexpb.Read_GET_EPOCH_FLOOR && result.Status == indexpb.Status_OK {
-			status, _ := s.host.Status(rangeID)
+			status, _ := b.server.host.Status(rangeID)
 			status.Descriptor = view.Descriptor()
 			result.Details.Route = buildRoute(status)
 		}

@@ -7,6 +7,7 @@
 //  2. Every read but a peek is served from a view taken after a ReadIndex, or a poll of a quorum,
 //     that began after the request arrived (I8).
 //  3. Only a range that has recently had requests has state or work here.
+//  4. A read that needs digests has a result only if a second replica has computed the same one (I14).
 package indexserver
 
 import (
@@ -83,6 +84,7 @@ type Server struct {
 	client        *index.Client // For changes to ranges that other stores lead.
 	presplitter   *splitpolicy.Presplitter
 	twoSiteReader *replication.TwoSiteReader[*indexpb.ReadBatch, *indexpb.Response]
+	crossChecker  *replication.CrossChecker
 	metrics       *metrics
 
 	requests  requestFilter
@@ -130,6 +132,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.host, s.metrics = host, newMetrics(config.Registerer)
 	s.twoSiteReader = replication.NewTwoSiteReader(host, twoSiteQuery)
+	s.crossChecker = replication.NewCrossChecker(host, crossCheckMethod, digestReads)
 	s.client = index.NewClient(index.ClientConfig{Transport: config.Transport, Source: config.Source})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 
@@ -163,6 +166,7 @@ func (s *Server) Close() error {
 	s.mutex.Unlock()
 	s.client.Close()
 	s.twoSiteReader.Close()
+	s.crossChecker.Close()
 	s.tasks.Wait()
 	return s.host.Close()
 }

@@ -49,6 +49,7 @@ func (s *Server) readInTwoSites(ctx context.Context, reads []*indexpb.Read) *ind
 			s.metrics.reads.Add(float64(len(share.indexes)))
 			for position, i := range share.indexes {
 				response.Results[i] = agreed.Results[position]
+				response.Results[i].Digest = agreed.Results[position].ComputeReadDigest(reads[i].Encode())
 			}
 		})
 	}

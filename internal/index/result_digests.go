@@ -1,0 +1,19 @@
+package index
+
+import (
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// voidDamagedResults replaces by UNKNOWN each result that does not match its digest and the operation as this
+// client sent it. A store's cross-check cannot notice that its copy of a request, or of the checked result, is damaged.
+func voidDamagedResults(operations []*operation, results []*indexpb.Result) {
+	for i, op := range operations {
+		if op != nil && op.needsDigest && results[i].Status.NeedsDigest() && results[i].Digest != op.computeDigest(results[i]) {
+			results[i] = &indexpb.Result{Status: indexpb.Status_UNKNOWN}
+		}
+	}
+}
+
+func (op *operation) computeDigest(result *indexpb.Result) uint64 {
+	return result.ComputeReadDigest(op.read.Encode())
+}

@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// localHeartbeatContext marks a heartbeat that no leader has sent, and whose response is therefore dropped.
+const localHeartbeatContext = "local"
+
+// applyWaiter waits until the local replica has applied an entry that another replica has applied.
+type applyWaiter struct {
+	position *pb.LogPosition
+	applied  chan struct{}
+}
+
+// waitUntilApplied returns once the local replica has applied the committed entry at position, or a later one.
+func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *pb.LogPosition) error {
+	r := h.replicaTable.find(groupID)
+	if r == nil {
+		return ErrGroupNotFound
+	}
+	if r.appliedIndex.Load() >= position.GetIndex() {
+		return nil
+	}
+	waiter := &applyWaiter{position: position, applied: make(chan struct{})}
+	h.inbox.postTask(func() {
+		r.applyWaiters = append(r.applyWaiters, waiter)
+		r.markDirty()
+	})
+	select {
+	case <-waiter.applied:
+		return nil
+	case <-h.ctx.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		h.inbox.postTask(func() {
+			r.applyWaiters = slices.DeleteFunc(r.applyWaiters, func(other *applyWaiter) bool { return other == waiter })
+		})
+		return ctx.Err()
+	}
+}
+
+// commitAwaitedEntries spares a follower the wait for its leader's next message. An entry that another replica has
+// applied is committed. The history digest shows that the local log has the same entry, and that the position is undamaged.
+func (r *replica) commitAwaitedEntries() {
+	for _, waiter := range r.applyWaiters {
+		position := decodePosition(waiter.position)
+		if r.node == nil || r.role != raft.StateFollower || position.index <= r.hardState.commit || position.term != r.hardState.term {
+			continue
+		}
+		if r.log.contains(position) && r.log.getHistoryDigest(position.index) == waiter.position.HistoryDigest {
+			r.isCommitTermUnknown = true
+			r.stepLocalHeartbeat(r.leaderID, position.index, []byte(localHeartbeatContext)...)
+		}
+	}
+}
+
+func (r *replica) completeApplyWaiters() {
+	r.applyWaiters = slices.DeleteFunc(r.applyWaiters, func(waiter *applyWaiter) bool {
+		if waiter.position.Index > r.applied.index {
+			return false
+		}
+		close(waiter.applied)
+		return true
+	})
+}
