@@ -2,7 +2,10 @@ package compatibility
 
 import (
 	"bytes"
+	"context"
 	"flag"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -15,7 +18,11 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -26,7 +33,7 @@ func TestCurrentVersion(t *testing.T) {
 	var entries []entry
 	synctest.Test(t, func(t *testing.T) { entries = writeDataDirectory(t) })
 	archive := encodeArchive(t, entries)
-	checkArchive(t, archive, true)
+	checkArchive(t, archive, true, "")
 	if *archivePath != "" && !t.Failed() {
 		requireNoError(t, os.WriteFile(*archivePath, archive, 0o644))
 	}
@@ -43,15 +50,23 @@ func TestReleasedVersions(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			requireNoError(t, err)
 			isBeforeVersion4 := strings.HasPrefix(path, "testdata/v0.1.") || strings.HasPrefix(path, "testdata/v0.2.")
-			checkArchive(t, archive, !isBeforeVersion4)
+			var securityDirectory string
+			if strings.HasSuffix(path, "-processes.tar.zst") {
+				securityDirectory = t.TempDir()
+			}
+			checkArchive(t, archive, !isBeforeVersion4, securityDirectory)
 		})
 	}
 }
 
 // checkArchive starts a cluster on the archive's files, and reads everything in it.
 // With hasVersion4Features, it also reads the versioned bucket, and recovers the metadata from the archive's drives.
-func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
+// The map of real processes admits only nodes with certificates, so with a securityDirectory each node gets a new one.
+func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool, securityDirectory string) {
 	entries, options := decodeArchive(t, archive), newClusterOptions()
+	if securityDirectory != "" {
+		addCertificates(t, &options, securityDirectory)
+	}
 	options.RestoreDisks = func(member *config.Node, disks testcluster.Disks) error { return importDisks(entries, member, disks) }
 	synctest.Test(t, func(t *testing.T) {
 		// Every bubble starts at the same time, and the files must be in the past.
@@ -71,15 +86,30 @@ func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
 		}
 
 		if hasVersion4Features {
-			recoverFromDrives(t, cluster, entries)
+			recoverFromDrives(t, cluster, entries, securityDirectory)
 			checkUnversionedBucket(t, cluster, objects)
 			checkVersionedBucket(t, cluster)
 		}
 	})
 }
 
+func addCertificates(t *testing.T, options *testcluster.Options, securityDirectory string) {
+	var clusterFile *config.Cluster
+	options.ModifyConfig = func(file *config.Cluster) {
+		clusterFile = file
+		file.SecurityDirectory = securityDirectory
+	}
+	options.ModifyEnvironment = func(nodeIndex int, environment *node.Environment) {
+		_, err := clusterFile.InitializeSecurity() // The file has its default roles only now.
+		requireNoError(t, err)
+		member := &clusterFile.Nodes[nodeIndex]
+		environment.Credentials, err = pki.LoadCredentials(securityDirectory, member.Name, member.ID())
+		requireNoError(t, err)
+	}
+}
+
 // recoverFromDrives restarts the cluster on the drives in entries and empty index directories, and recovers its metadata.
-func recoverFromDrives(t *testing.T, cluster *testcluster.Cluster, entries []entry) {
+func recoverFromDrives(t *testing.T, cluster *testcluster.Cluster, entries []entry, securityDirectory string) {
 	for nodeIndex := range cluster.Config.Nodes {
 		disks := cluster.NewEmptyDisks(nodeIndex)
 		requireNoError(t, importDisks(entries, &cluster.Config.Nodes[nodeIndex], disks))
@@ -87,9 +117,16 @@ func recoverFromDrives(t *testing.T, cluster *testcluster.Cluster, entries []ent
 		cluster.ReplaceDisks(nodeIndex, disks)
 	}
 	cluster.Start(cluster.ListNodes()...)
-	client := cluster.NewRecoveryClient()
+	transport := rpc.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) { return cluster.Dial(ctx, "", address) }}
+	if securityDirectory != "" {
+		var err error
+		transport.Credentials, err = pki.LoadCredentials(securityDirectory, pki.AdminName, pki.AdminNodeID)
+		requireNoError(t, err)
+	}
+	client, err := recovery.NewClient(cluster.Config.BuildMapNodes(), transport, io.Discard)
+	requireNoError(t, err)
 	defer client.Close()
-	_, err := client.Recover(t.Context())
+	_, err = client.Recover(t.Context())
 	requireNoError(t, err)
 	cluster.WaitUntilReady()
 	refreshMaps(t, cluster)
