@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"time"
@@ -32,7 +33,7 @@ func (r *request) putBucketLifecycle() error {
 	}
 	minimumSize := r.getHeader(transitionSizeHeader)
 	r.setHeader(transitionSizeHeader, cmp.Or(minimumSize, defaultTransitionSize))
-	return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) {
+	return r.configureBucket(http.StatusOK, slog.Any("lifecycle_rules", rules), func(bucket *clusterpb.Bucket) {
 		bucket.LifecycleRules = rules
 		bucket.TransitionMinimumSize = minimumSize
 		for _, rule := range rules {
@@ -44,7 +45,7 @@ func (r *request) putBucketLifecycle() error {
 }
 
 func (r *request) deleteBucketLifecycle() error {
-	return r.configureBucket(http.StatusNoContent, func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = nil })
+	return r.configureBucket(http.StatusNoContent, slog.String("lifecycle_rules", "[]"), func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = nil })
 }
 
 func (r *request) getBucketLifecycle() error {

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/trace/tracepb"
@@ -23,7 +25,7 @@ func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	}
 	if r.logger.Enabled(r.ctx, level) {
 		r.logger.Log(r.ctx, level, "S3 request", "request_id", r.id, "operation", r.operation.name,
-			"bucket", r.bucketName, "key", r.key, "access_key", r.accessKey.GetId(), "client", r.http.RemoteAddr,
+			"bucket", r.bucketName, "key", r.key, "access_key", r.accessKey.GetId(), "client", r.http.RemoteAddr, r.describeForwardedClient(),
 			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
 	}
 }
@@ -63,9 +65,36 @@ func (r *request) logDeletion(key string, err error, versionAttributes ...slog.A
 		}
 		outcome = "unknown"
 	}
-	const maxAttributeCount = 9 // A constant capacity keeps the slice on the stack.
+	r.logChange("S3 deletion", slog.String("key", key), outcome, versionAttributes...)
+}
+
+// logConfiguration logs a change of the bucket's versioning state or lifecycle rules. One that has failed may apply later.
+func (r *request) logConfiguration(configuration slog.Attr, err error) {
+	outcome := "applied"
+	if err != nil {
+		outcome = "unknown"
+	}
+	r.logChange("S3 bucket configuration", configuration, outcome)
+}
+
+func (r *request) logChange(message string, subject slog.Attr, outcome string, details ...slog.Attr) {
+	const maxAttributeCount = 10 // A constant capacity keeps the slice on the stack.
 	attributes := append(make([]slog.Attr, 0, maxAttributeCount),
-		slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("bucket", r.bucketName), slog.String("key", key),
-		slog.String("access_key", r.accessKey.GetId()), slog.String("client", r.http.RemoteAddr), slog.String("outcome", outcome))
-	r.logger.LogAttrs(r.ctx, slog.LevelInfo, "S3 deletion", append(attributes, versionAttributes...)...)
+		slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("bucket", r.bucketName), subject,
+		slog.String("access_key", r.accessKey.GetId()), slog.String("client", r.http.RemoteAddr), r.describeForwardedClient(), slog.String("outcome", outcome))
+	r.logger.LogAttrs(r.ctx, slog.LevelInfo, message, append(attributes, details...)...)
+}
+
+// describeForwardedClient returns the last address in X-Forwarded-For, which the nearest proxy has added, or an empty
+// attribute. A direct client can send any address, so it accompanies the peer's and never replaces it.
+func (r *request) describeForwardedClient() slog.Attr {
+	addresses := strings.Join(r.http.Header["X-Forwarded-For"], ",")
+	if addresses == "" {
+		return slog.Attr{}
+	}
+	address, err := netip.ParseAddr(strings.TrimSpace(addresses[strings.LastIndexByte(addresses, ',')+1:]))
+	if err != nil {
+		return slog.Attr{}
+	}
+	return slog.String("forwarded_for", address.WithZone("").String())
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"strconv"
 
@@ -27,11 +28,13 @@ func (r *request) confirmConfiguration() error {
 	return r.store.ApplyConfiguration(r.ctx, r.bucket)
 }
 
-func (r *request) configureBucket(status int, modify func(*clusterpb.Bucket)) error {
+func (r *request) configureBucket(status int, description slog.Attr, modify func(*clusterpb.Bucket)) error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
-	if err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify); err != nil {
+	err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify)
+	r.logConfiguration(description, err)
+	if err != nil {
 		return err
 	}
 	return r.writeEmpty(status)
@@ -56,7 +59,7 @@ func (r *request) putBucketVersioning() error {
 	}
 	for state, status := range versioningStatuses {
 		if root.getText("Status") == status {
-			return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
+			return r.configureBucket(http.StatusOK, slog.String("versioning", versioningStatuses[state]), func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
 		}
 	}
 	return errMalformedXML.withMessage("Status is %.64q, expected Enabled or Suspended.", root.getText("Status"))
