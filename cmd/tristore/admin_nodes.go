@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -108,7 +110,13 @@ func newGrowthCommand(flags *adminFlags) *cobra.Command {
 				return nil, err
 			}
 			list, err := adminapi.ListNodes.Call(ctx, client, adminapi.Empty{})
-			return estimateGrowth(cluster, list.Nodes), err
+			if err == nil {
+				err = checkGrowthInputs(cluster, list)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return estimateGrowth(cluster, list.Nodes), nil
 		},
 		print: func(output io.Writer, sites []siteGrowth) {
 			rows := newTable(output, "SITE", "DRIVES", "ADDED", "BYTES TO MOVE")
@@ -121,6 +129,31 @@ func newGrowthCommand(flags *adminFlags) *cobra.Command {
 		Use: "growth", Short: "Preview the data movement for the drives that are in the cluster file and not yet in the cluster",
 		Long: "Preview the data movement for the drives that are in the cluster file and not yet in the cluster.\n\nThe estimate assumes that they have the mean size of their site's drives.",
 	})
+}
+
+// checkGrowthInputs fails unless the cluster has the sites of the file, and knows the usage of each.
+func checkGrowthInputs(cluster *config.Cluster, list adminapi.NodeList) error {
+	if list.Cached {
+		return errors.New("no control leader answers, so the usage of the drives is unknown; see 'tristore admin health'")
+	}
+	sitesByNode := map[string]string{}
+	hasOnlineDrive := map[string]bool{}
+	for _, node := range list.Nodes {
+		sitesByNode[node.Name] = node.Site
+		hasOnlineDrive[node.Site] = hasOnlineDrive[node.Site] || slices.ContainsFunc(node.Drives, func(drive adminapi.Drive) bool { return drive.Online })
+	}
+	if siteNames := slices.Sorted(maps.Keys(hasOnlineDrive)); !slices.Equal(cluster.SiteNames(), siteNames) {
+		return fmt.Errorf("the cluster file has the sites %q, expected %q; the name of a site cannot change", cluster.SiteNames(), siteNames)
+	}
+	for _, node := range cluster.Nodes {
+		if site, exists := sitesByNode[node.Name]; exists && site != node.Site {
+			return fmt.Errorf("the cluster file has node %q in site %q, expected %q", node.Name, node.Site, site)
+		}
+		if !hasOnlineDrive[node.Site] {
+			return fmt.Errorf("no drive of site %q is online, so its usage is unknown", node.Site)
+		}
+	}
+	return nil
 }
 
 func estimateGrowth(cluster *config.Cluster, nodes []adminapi.Node) []siteGrowth {

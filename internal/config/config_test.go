@@ -255,3 +255,16 @@ func TestExampleFileIsValid(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestInitializeSecurityRefusesARenamedSite(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := mustParse(t, buildValidFile(), directory).InitializeSecurity(); err != nil {
+		t.Fatal(err)
+	}
+	renamed := mustParse(t, strings.ReplaceAll(buildValidFile(), `site = "west"`, `site = "south"`), directory)
+	renamed.Nodes = append([]Node{{Name: "added", Site: "south"}}, renamed.Nodes...)
+	issued, err := renamed.InitializeSecurity()
+	if len(issued) > 0 || !strings.Contains(fmt.Sprint(err), `has the site "south", but its certificate was issued for "west"`) {
+		t.Errorf("issued %v with error %v, expected no certificate and an error that names both sites", issued, err)
+	}
+}

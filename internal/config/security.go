@@ -57,6 +57,9 @@ func (c *Cluster) LoadRootKey() (RootKey, error) {
 // root key with a CreationPermit, and the certificates of the nodes and of the command-line tools. It replaces nothing,
 // and returns the names of the identities that received a certificate.
 func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
+	if err := c.checkCertifiedSites(); err != nil {
+		return nil, err
+	}
 	authority, err := pki.OpenAuthority(c.SecurityDirectory)
 	if err != nil {
 		return nil, err
@@ -73,22 +76,37 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
 		}
 	}
-	issue := func(name string, nodeID uint32, roles []string, hosts ...string) {
+	issue := func(name string, nodeID uint32, site string, roles []string, hosts ...string) {
 		if err != nil {
 			return
 		}
 		var created bool
-		if created, err = authority.IssueCertificate(name, nodeID, roles, hosts...); created {
+		if created, err = authority.IssueCertificateInSite(name, nodeID, site, roles, hosts...); created {
 			issuedNames = append(issuedNames, name)
 		}
 	}
-	issue(pki.AdminName, pki.AdminNodeID, nil)
+	issue(pki.AdminName, pki.AdminNodeID, "", nil)
 	for _, node := range c.Nodes {
 		var roles []string
 		for _, role := range node.Roles {
 			roles = append(roles, string(role))
 		}
-		issue(node.Name, node.ID(), roles, node.AdminHost())
+		issue(node.Name, node.ID(), node.Site, roles, node.AdminHost())
 	}
 	return issuedNames, err
+}
+
+// checkCertifiedSites refuses a file that renames a site or moves a node to another one.
+func (c *Cluster) checkCertifiedSites() error {
+	for _, node := range c.Nodes {
+		site, err := pki.ReadSite(c.SecurityDirectory, node.Name)
+		if err != nil {
+			return err
+		}
+		if site != "" && site != node.Site {
+			return fmt.Errorf("node %q has the site %q, but its certificate was issued for %q. A cluster cannot rename a site or move a node: "+
+				"restore the name or, if the node has never started, delete %s.crt in %s", node.Name, node.Site, site, node.Name, c.SecurityDirectory)
+		}
+	}
+	return nil
 }

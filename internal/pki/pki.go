@@ -20,6 +20,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -72,7 +73,37 @@ func isAbsent(path string) bool {
 // IssueCertificate writes the certificate and key of an identity, unless the certificate exists.
 // The certificate grants roles, and is also valid for hosts, which are DNS names or IP addresses.
 func (a *Authority) IssueCertificate(name string, nodeID uint32, roles []string, hosts ...string) (created bool, err error) {
+	return a.IssueCertificateInSite(name, nodeID, "", roles, hosts...)
+}
+
+// ReadSite returns the site that the certificate of the identity name records. It is empty if directory has no such
+// certificate, or one of a release before 0.5.0.
+func ReadSite(directory, name string) (string, error) {
+	certificatePath, _ := buildPaths(directory, name)
+	encoded, err := os.ReadFile(certificatePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	block, _ := pem.Decode(encoded)
+	if block == nil {
+		return "", fmt.Errorf("%s holds no PEM certificate", certificatePath)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return "", fmt.Errorf("parse %s: %w", certificatePath, err)
+	}
+	return strings.Join(certificate.Subject.Locality, ""), nil
+}
+
+// IssueCertificateInSite is IssueCertificate for a node. It records site, unless that is empty, as the subject's locality.
+func (a *Authority) IssueCertificateInSite(name string, nodeID uint32, site string, roles []string, hosts ...string) (created bool, err error) {
 	template := newTemplate(name)
+	if site != "" {
+		template.Subject.Locality = []string{site}
+	}
 	template.Subject.OrganizationalUnit = roles
 	template.Subject.SerialNumber = fmt.Sprint(time.Now().UnixMilli())
 	template.DNSNames = []string{formatDNSName(nodeID)}
