@@ -21,6 +21,10 @@ func printBuckets(output io.Writer, list adminapi.BucketList) {
 		age := formatSeconds(bucket.AgeSeconds)
 		if !bucket.Complete {
 			age = "incomplete; repeat the command later"
+			if bucket.ObjectCount == 0 {
+				rows.addRow(bucket.Name, bucket.Owner, unknownText, "-", "-", "-", "-", "-", age)
+				continue
+			}
 		}
 		rows.addRow(bucket.Name, bucket.Owner, bucket.ObjectCount, formatBytes(bucket.ObjectBytes),
 			bucket.NoncurrentCount, formatBytes(bucket.NoncurrentBytes), bucket.DeleteMarkerCount, formatBytes(bucket.PartBytes), age)

@@ -76,10 +76,11 @@ func printStatus(output io.Writer, report statusReport) {
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))
 		fields.addField("Repair", "%s", describeProgress(report.Repair))
 		fields.addField("Moves", "%s", describeProgress(report.Moves))
+		fields.addField("Repacking", "%s", describeRepacking(report.Status))
 	} else {
 		fields.addField("Control", "unreachable, so redundancy and capacity are unknown")
 	}
-	fields.addField("Index", "%s, %d serving ranges in %d cells, %s per replica", formatVoters(report.Index.VotersUp), report.Index.RangeCount, len(report.Index.Cells), formatBytes(report.Index.SizeBytes))
+	fields.addField("Index", "%s", describeIndex(report.Index))
 	fields.addField("Clients", "%s/s in, %s/s out, %d gateways", formatBytes(report.Traffic.ReceivedBytesPerSecond), formatBytes(report.Traffic.SentBytesPerSecond), report.Traffic.GatewayCount)
 	for _, operation := range report.Traffic.Operations {
 		fields.addField("  "+operation.Name, "%.0f/s, %.0f errors/s, p50 %.0f ms, p99 %.0f ms",
@@ -98,6 +99,29 @@ func printStatus(output io.Writer, report statusReport) {
 	}
 	sites.flush()
 	printFindings(output, report.Findings)
+}
+
+func describeIndex(index adminapi.IndexStatus) string {
+	text := formatVoters(index.VotersUp)
+	if index.VotersUp == 0 {
+		text = "some keys have no leader"
+	}
+	text += fmt.Sprintf(", %d serving ranges in %d cells", index.RangeCount, len(index.Cells))
+	if index.SizeBytes > 0 { // A new store has its rows only in memory and in its write-ahead log.
+		text += fmt.Sprintf(", at least %s per replica", formatBytes(index.SizeBytes))
+	}
+	return text
+}
+
+func describeRepacking(status adminapi.Status) string {
+	if status.Capacity.RepackBacklogExtents == 0 {
+		return "idle"
+	}
+	text := fmt.Sprintf("%s in %d extents", formatBytes(status.Capacity.RepackBacklogBytes), status.Capacity.RepackBacklogExtents)
+	if count := status.Redundancy.TwoSiteExtents; count > 0 {
+		text += fmt.Sprintf(", of which %d lack a site and await re-encoding", count)
+	}
+	return text
 }
 
 func describeMargins(redundancy adminapi.Redundancy) string {

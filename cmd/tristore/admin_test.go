@@ -43,6 +43,13 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		{"status", adminapi.Status{Health: adminapi.SeverityOK, Control: adminapi.ControlStatus{Reachable: true}, Redundancy: adminapi.Redundancy{GroupCount: 1, MinimumMargin: 6, MinimumSiteMargin: 2}}, "survives 6 more drive failures, or a site and 2", 0},
 		{"health", adminapi.Status{Health: adminapi.SeverityWarning, Findings: []adminapi.Finding{{Affected: []string{"a"}, AffectedCount: 3}}}, "a, and 2 more", exitWarning},
 		{"health --json", adminapi.Status{Health: adminapi.SeverityCritical}, `"health": "critical"`, exitCritical},
+		{"status", adminapi.Status{Health: adminapi.SeverityOK, Index: adminapi.IndexStatus{VotersUp: 9, RangeCount: 1}}, "1 serving ranges in 0 cells\n", 0},
+		{"status", adminapi.Status{Health: adminapi.SeverityCritical}, "some keys have no leader", exitCritical},
+		{"status", adminapi.Status{
+			Health: adminapi.SeverityOK, Control: adminapi.ControlStatus{Reachable: true},
+			Redundancy: adminapi.Redundancy{TwoSiteExtents: 2}, Capacity: adminapi.Capacity{RepackBacklogExtents: 3},
+		}, "in 3 extents, of which 2 lack a site", 0},
+		{"buckets", adminapi.BucketList{Buckets: []adminapi.Bucket{{Name: "photos"}}}, "unknown", 0},
 		{"progress", adminapi.Status{}, "", 1},
 		{"safe-to-stop a", adminapi.Verdict{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
 		{"verify photos key", adminapi.ObjectLocation{}, "Object", exitCritical},

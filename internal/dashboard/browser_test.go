@@ -56,6 +56,8 @@ func TestSiteOutageAndLossOfControlQuorum(t *testing.T) {
 	b.waitForText("#capacity", "Unknown")
 	b.waitForText("#summary", "no range has a leader")
 	b.waitUntil(`$$(".drive.unknown").length`, 36)
+	b.waitUntil(`$("#summary").textContent.includes("0 of 9")`, false)
+	b.waitForText("#splits", "Unknown")
 }
 
 func TestLiveCluster(t *testing.T) {
@@ -88,6 +90,7 @@ func TestLiveCluster(t *testing.T) {
 		.every((left, index, all) => index === 0 || left > all[index - 1])`, true)
 	b.waitForText("#heat-labels", markup[:10])
 	b.waitForText("#splits", "manual")
+	b.waitForText("#progress", "Recovery point")
 	b.waitUntil(`/photos\s+[1-9]\d*\s+[\d.]+ [kM]B/.test($("#buckets").innerText)`, true)
 	b.waitUntil(`$("#capacity td + td").textContent === $("#buckets td:nth-child(3)").textContent && $("#capacity .bar .blue").offsetWidth`, 0)
 	b.submitForm("#object-form", testcluster.Bucket, markup)
@@ -276,4 +279,19 @@ func TestLowErrorRateAndRefusedUploads(t *testing.T) {
 		return adminapi.Traffic{Operations: []adminapi.OperationTraffic{refused}, Uploads: &refused}
 	}})
 	b.waitUntil(`$$("#operations td").map((cell) => cell.textContent).join()`, "PostObject,0.2,0.2,–,–")
+}
+
+func TestHotPrefixAddsTheLoadOfItsRanges(t *testing.T) {
+	var list adminapi.RangeList
+	addRange := func(bucket, key string, writeRate float64) {
+		start := adminapi.Boundary{BucketID: 1, Bucket: bucket, Key: key}
+		list.Ranges = append(list.Ranges, adminapi.Range{Start: start, HotPrefixes: []adminapi.HotPrefix{{Prefix: start, WritesPerSecond: writeRate}}})
+	}
+	addRange("other", "counter", 30)
+	addRange("photos", "2019/05/06/", 20)
+	for index := range 16 {
+		addRange("photos", fmt.Sprintf("2027/02/01/%x%s", index, []string{"", "3/image"}[index%2]), 12.5)
+	}
+	b := openWithResponses(t, map[string]func() any{"ranges": func() any { return list }})
+	b.waitUntil(`$$("#hot-prefixes td").map((cell) => cell.textContent).join()`, "photos/2027/02/01/,200,0,other/counter,30,0,photos/2019/05/06/,20,0")
 }

@@ -110,6 +110,11 @@ func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 			capacity.LiveBytes += recordBytes - garbageBytes
 			capacity.PaddingBytes += countDataBytes(class) - recordBytes
 			capacity.ParityBytes += countShardBytes(class) - countDataBytes(class)
+			// The collector gives a two-site extent its repack reason only once no gateway holds an extent of its epoch.
+			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite && cluster.IsSealedData(class) && class.RepackReason < clusterpb.RepackReason_PACK {
+				capacity.RepackBacklogBytes += recordBytes - garbageBytes
+				capacity.RepackBacklogExtents += class.ExtentCount
+			}
 		}
 	}
 	for _, summary := range s.summaries {

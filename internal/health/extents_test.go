@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 func TestFullMarginsHaveTheOrderOfTheCodes(t *testing.T) {
@@ -13,5 +14,14 @@ func TestFullMarginsHaveTheOrderOfTheCodes(t *testing.T) {
 	redundancy := m.takeSnapshot().describeRedundancy()
 	if !slices.Equal(redundancy.Codes, []string{"12+12", "6+6"}) || !slices.Equal(redundancy.FullMargins, []int{7, 4}) {
 		t.Fatalf("the codes %v have the margins %v, expected 7 for 12+12 and 4 for 6+6", redundancy.Codes, redundancy.FullMargins)
+	}
+}
+
+func TestUnmeasuredTwoSiteExtentIsInTheRepackBacklog(t *testing.T) {
+	m := newModel()
+	geometry, _ := erasure.TwoSiteGeometry(12, 0)
+	m.class.Geometry = uint32(geometry)
+	if capacity := m.takeSnapshot().DescribeStatus().Capacity; capacity.RepackBacklogExtents != 1 || capacity.RepackBacklogBytes != capacity.LiveBytes {
+		t.Errorf("the capacity is %+v, expected all live bytes in the repack backlog", capacity)
 	}
 }

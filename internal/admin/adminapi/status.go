@@ -93,7 +93,7 @@ type IndexStatus struct {
 	// VotersUp is the lowest number of live voters of any range, of nine. A voter is live if its replica
 	// is confirmed, verified and caught up. Keys without a serving leader have none.
 	VotersUp        int     `json:"voters_up"`
-	SizeBytes       uint64  `json:"size_bytes"` // of one replica
+	SizeBytes       uint64  `json:"size_bytes"` // of one replica's table files, which lack the most recent writes
 	WritesPerSecond float64 `json:"writes_per_second"`
 }
 

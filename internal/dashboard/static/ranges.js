@@ -6,14 +6,39 @@ import { formatBoundary, formatDateTime, formatInteger } from "./format.js";
 const MAX_PREFIX_COUNT = 8;
 const MAX_SPLIT_COUNT = 50;
 
+const sumField = (parts, field) => parts.reduce((sum, part) => sum + part[field], 0);
+
+/** Returns the parts below the deepest directory that has more than half of their load, or all of them. */
+function selectMajority(parts, depth = 0) {
+  const children = Map.groupBy(parts.filter(({ segments }) => depth < segments.length - 1), ({ segments }) => segments[depth]);
+  const heaviest = [...children.values()].find((child) => sumField(child, "load") > sumField(parts, "load") / 2);
+  return heaviest ? selectMajority(heaviest, depth + 1) : parts;
+}
+
+function findSharedPrefix(parts) {
+  const [first, ...others] = parts.map(({ label }) => [...label]);
+  const length = first.findIndex((character, index) => others.some((other) => other[index] !== character));
+  return first.slice(0, length < 0 ? first.length : length).join("");
+}
+
+/** Each range knows only its own part of a prefix, so the parts of one directory are added. */
 function listPrefixRows(ranges) {
-  const partsByPrefix = Map.groupBy(ranges.flatMap((range) => range.hot_prefixes ?? []), ({ prefix }) => formatBoundary(prefix));
-  const sumField = (parts, field) => parts.reduce((sum, part) => sum + part[field], 0);
-  return [...partsByPrefix]
-    .map(([label, parts]) => ({ label, writes: sumField(parts, "writes_per_second"), reads: sumField(parts, "reads_per_second") }))
-    .sort((a, b) => b.writes + b.reads - a.writes - a.reads)
+  const parts = ranges.flatMap((range) => range.hot_prefixes ?? []).map(({ prefix, writes_per_second: writes, reads_per_second: reads }) => {
+    const label = formatBoundary(prefix);
+    return { label, segments: label.split("/"), writes, reads, load: writes + reads };
+  });
+  const groups = [];
+  for (let remaining of Map.groupBy(parts, ({ segments }) => segments[0]).values()) {
+    for (let count = 0; remaining.length > 0 && count < MAX_PREFIX_COUNT; count++) {
+      const selected = new Set(selectMajority(remaining));
+      groups.push([...selected]);
+      remaining = remaining.filter((part) => !selected.has(part));
+    }
+  }
+  return groups
+    .sort((a, b) => sumField(b, "load") - sumField(a, "load"))
     .slice(0, MAX_PREFIX_COUNT)
-    .map(({ label, writes, reads }) => [label, formatInteger(writes), formatInteger(reads)]);
+    .map((group) => [findSharedPrefix(group), formatInteger(sumField(group, "writes")), formatInteger(sumField(group, "reads"))]);
 }
 
 /** Every descendant of a range reports its split. The first of them has the parent's first key. */
@@ -28,10 +53,12 @@ function listSplitRows(ranges) {
 
 function renderKeyTable(id, header, rows, emptyText) {
   const createRow = ([key, ...cells]) => [createPathText(key), ...cells];
-  renderIfChanged(findElement(id), rows, () => [rows.length ? createTable(header, rows.map(createRow)) : createElement("p", "muted", emptyText)]);
+  renderIfChanged(findElement(id), [rows, emptyText], () => [rows.length ? createTable(header, rows.map(createRow)) : createElement("p", "muted", emptyText)]);
 }
 
 export function renderRangeLists(ranges) {
-  renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), "No requests.");
-  renderKeyTable("splits", ["Parent range from", "Time", "Reason", "Into"], listSplitRows(ranges), "No range has split.");
+  const isKnown = ranges.length > 0 && ranges.every((range) => range.state === "serving");
+  const unknownText = "Unknown while a range has no leader.";
+  renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), isKnown ? "No requests." : unknownText);
+  renderKeyTable("splits", ["Parent range from", "Time", "Reason", "Into"], listSplitRows(ranges), isKnown ? "No range has split." : unknownText);
 }

@@ -30,6 +30,8 @@ function createMarginTile({ control, redundancy }) {
 
 function createQuorumTile({ control, index }) {
   const liveCount = Math.min(control.voters_up, index.voters_up);
+  // Only a leader counts its voters.
+  if (liveCount === 0) return createTile("Live voters", "unknown", control.voters_up === 0 ? "no control leader" : "a range has no leader", "critical");
   const color = liveCount <= QUORUM_SIZE || !control.reachable ? "critical" : liveCount < VOTER_COUNT ? "warning" : "";
   const detail = control.reachable ? `control ${control.voters_up}, index ${index.voters_up}` : "no control leader";
   return createTile("Live voters", `${liveCount} of ${VOTER_COUNT}`, detail, color);
@@ -100,10 +102,23 @@ function createBacklogRow(name, progress) {
   return createProgressRow(name, `${formatBytes(backlog)} left`, createBar([["warning", peak - backlog]], peak), detail);
 }
 
-function createProgress({ repair, moves, scrub }) {
+function createRepackingRow({ capacity, redundancy }) {
+  const { repack_backlog_bytes: byteCount, repack_backlog_extents: extentCount } = capacity;
+  const reencoding = redundancy.two_site_extents ? `, of which ${formatInteger(redundancy.two_site_extents)} lack a site and await re-encoding` : "";
+  return createProgressRow("Repacking", extentCount ? `${formatBytes(byteCount)} left` : "no backlog", "", extentCount ? formatCount(extentCount, "extent") + reencoding : "");
+}
+
+function createProgress(status) {
+  const { repair, moves, scrub, recovery } = status;
   const ageBar = createBar([[scrub.oldest_seconds > scrub.period_seconds ? "warning" : "blue", scrub.oldest_seconds]], scrub.period_seconds);
   const detail = `oldest unverified extent: ${formatSeconds(Math.ceil(scrub.oldest_seconds))} of ${formatSeconds(scrub.period_seconds)}`;
-  return [createBacklogRow("Repair", repair), createBacklogRow("Moves", moves), createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail)];
+  return [
+    createBacklogRow("Repair", repair),
+    createBacklogRow("Moves", moves),
+    createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail),
+    createRepackingRow(status),
+    createProgressRow("Recovery point", `${formatInteger(recovery.point_age_seconds)} s old`, "", ""),
+  ];
 }
 
 export function renderHealth(health) {

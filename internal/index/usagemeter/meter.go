@@ -4,6 +4,7 @@
 // Invariants:
 //  1. A store scans only after a request, and at most one row per rowInterval.
 //  2. A leader does not scan a range again unless the range has changed.
+//  3. A report omits the measurement of a changed range if a recent request would have replaced it.
 package usagemeter
 
 import (
@@ -38,7 +39,8 @@ type measurement struct {
 	buckets      map[uint64]*indexpb.BucketUsage
 	appliedIndex uint64
 	startTime    time.Time
-	expiryTime   time.Time
+	// scanDuration is the time that the scan takes at the limited rate.
+	scanDuration time.Duration
 }
 
 // Meter holds the latest measurement of each range. Report hands a channel to Run, which is the only
@@ -67,11 +69,19 @@ func (m *Meter) Report(ctx context.Context, host *replication.Host) *indexpb.Usa
 	m.waitForPass(ctx, host)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	passDuration := passTimeout
+	for _, measured := range m.measurements {
+		passDuration += measured.scanDuration
+	}
 	report := new(indexpb.UsageReport)
 	for rangeID, measured := range m.measurements {
 		usage := &indexpb.RangeUsage{StartKey: measured.keys.Start, EndKey: measured.keys.End, Buckets: measured.buckets}
 		if status, _ := host.Status(rangeID); !status.IsLeader || status.AppliedIndex != measured.appliedIndex {
-			usage.AgeMs = max(1, time.Since(measured.startTime).Milliseconds())
+			age := time.Since(measured.startTime)
+			if age > (reuseFactor+1)*passDuration {
+				continue
+			}
+			usage.AgeMs = max(1, age.Milliseconds())
 		}
 		report.Ranges = append(report.Ranges, usage)
 	}
@@ -116,7 +126,7 @@ func (m *Meter) measureRanges(ctx context.Context, host *replication.Host) {
 		rangeID := listed.Descriptor.GroupId
 		status, _ := host.Status(rangeID) // the list is as old as the pass
 		previous, isMeasured := m.measurements[rangeID]
-		isReusable := isMeasured && (previous.appliedIndex == status.AppliedIndex || time.Now().Before(previous.expiryTime))
+		isReusable := isMeasured && (previous.appliedIndex == status.AppliedIndex || time.Since(previous.startTime) < reuseFactor*previous.scanDuration)
 		if !status.IsLeader || !status.IsVerified || isReusable {
 			continue
 		}
@@ -147,7 +157,7 @@ func measureRange(ctx context.Context, host *replication.Host, status replicatio
 		}
 	}
 	measured.buckets = scan.Buckets
-	measured.expiryTime = measured.startTime.Add(reuseFactor * time.Duration(scan.RowCount) * rowInterval)
+	measured.scanDuration = time.Duration(scan.RowCount) * rowInterval
 	return measured, nil
 }
 
