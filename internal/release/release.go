@@ -35,6 +35,7 @@ const CommandChecksums = Release050
 // SalvagedShards adds the record that a slot or a copy lacks only lost stripes, and the scrubs and damage hints of
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050
+
 // CrossChecks adds the method index.CrossCheck, and the digests of the index's results.
 const CrossChecks = Release050
 
