@@ -308,6 +308,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Erasure codec](erasure-codec.md)
 - [Erasure with a bound](erasure-period.md)
 - [Failover time](failover-time.md)
+- [Final write times](final-write-times.md)
 - [The fault check on separate machines](fault-check.md)
 - [The fixed cost of the main job](fixed-cost.md)
 - [One design for flow control](flow-control.md)

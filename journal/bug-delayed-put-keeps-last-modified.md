@@ -33,6 +33,8 @@ A read now waits for the second commit, or makes it.
 | The mark without a second commit | An object that was written twice in a second would never get 304, and always 412, for its own date. |
 | A filter of recent keys in memory, in place of a read | Replicas that restarted could compute other rows. |
 
+Release 0.5.0 replaced provisional times and their tests by [final write times](final-write-times.md).
+
 ## Test
 
 `TestDelayedPutChangesLastModified`, `TestPutThatStallsAfterItsProposalChangesLastModified`, `TestDelayedPutChangesLastModifiedAtALeaderWithoutClusterTime`,

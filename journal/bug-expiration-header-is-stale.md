@@ -14,12 +14,15 @@ The header is computed from the gateway's cached map, which changes with its nex
 
 ## Fix
 
-Open, and not attempted. The index could return its configuration version with each read and write, so that a gateway refreshes an older map. That changes the protocol of every GET and PUT.
+Every range has the new configuration version before the change is acknowledged, so each read and write now returns it. A gateway with an older map refreshes it. If that fails within 1 s, it omits the header,
+and tries no refresh for 5 s, so that control stays off the path of object requests. `x-amz-version-id: null` after versioning is enabled had the same lag, and uses the same map.
+
+Keeping the highest version that any result has shown would have spared the plumbing, but after a metadata recovery it could stay ahead of every map.
 
 ## Test
 
-`TestExpirationHeaderFollowsAnAcknowledgedRuleOnEveryGateway`, which is expected to fail.
+`TestExpirationHeaderFollowsAnAcknowledgedRuleOnEveryGateway`, `TestWritesReportTheExpirationOfAnAcknowledgedRuleOnEveryGateway`, `TestGatewayWithoutControlOmitsTheExpirationOfPreviousRules`.
 
 ## Cost
 
-None.
+One lookup of a group-local row for each bucket in a batch of reads, and 7 bytes in each result of a configured bucket.

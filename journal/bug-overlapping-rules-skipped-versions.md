@@ -16,13 +16,16 @@ The expiry of a rule with `NewerNoncurrentVersions` names the newer versions tha
 
 A version that the scan expires does not count as retained.
 
-One case remains open, which a model that tested this fix found. The removal of a version restarts the age of the one below it, so the range can refuse
-that one's expiry, and the scan has then not counted it for an older version. Counting it is the original bug. The next day's scan removes the older version.
+A model that tested this fix found another case. The removal of a version restarted the age of the one below it, so the range could refuse
+that one's expiry, and the scan had then not counted it for an older version. Counting it is the original bug. Since release 0.5.0 a version stores when it was superseded, in the write that moves it to the history.
+
+Delete markers still take their age from the next version, and so can expire late. They hold no bytes and count for no `NewerNoncurrentVersions`. Storing their time would need a seek into the history
+for each PUT of a new key. Storing it when the successor is removed would step over the tombstones of all versions that were removed before, which is quadratic. Neither was built.
 
 ## Test
 
-`TestNoExpiryRetainsAVersionThatTheSameScanExpires`. `TestOverlappingRulesWithDifferentAgesLeaveNoDueVersion` is expected to fail.
+`TestNoExpiryRetainsAVersionThatTheSameScanExpires`, `TestOverlappingRulesWithDifferentAgesLeaveNoDueVersion`, `TestRemovalOfASuccessorRestartsNoNoncurrentAge`.
 
 ## Cost
 
-None.
+Eight bytes in each noncurrent row. It needs cluster version 6.

@@ -65,7 +65,9 @@ func (r *response) WriteHeader(status int) {
 	r.storage = buffer.Get(headCapacityBytes + joinedBytes)
 	head := strconv.AppendInt(append(r.storage.Bytes[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
-	head = append(head, r.getDateLine()...)
+	if r.header["Date"] == nil {
+		head = append(head, r.getDateLine()...)
+	}
 	if len(lengths) == 0 && allowsBody && !r.isChunked {
 		head = append(head, "Content-Length: 0\r\n"...)
 	}

@@ -64,7 +64,7 @@ func (c *Client) addLimiter(version rangeVersion, now time.Time) *rangeLimiter {
 // recordQueueDelay reports a mutation that has its result to the limiter of its range. Attempts at stores
 // that did not lead the range are no queue delay, so a failover is no overload.
 func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, now time.Time) {
-	if op.mutation.GetKind() == indexpb.Mutation_CONFIRM_TIME { // The limiter has admitted it with its write.
+	if kind := op.mutation.GetKind(); kind == indexpb.Mutation_ADVANCE_TIME || kind == indexpb.Mutation_CONFIRM_TIME { // No limiter admits them.
 		return
 	}
 	policy := c.config.Flow

@@ -27,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -153,7 +154,7 @@ func (c *Client) executeCommand(ctx context.Context, mutation *indexpb.Mutation)
 func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	mutation.Key, mutation.Epoch, mutation.Sequence = key.encode(), epoch, c.sequences.acquire()
 	defer c.sequences.release(mutation.Sequence)
-	mutation.TracksProvisionalTime = true
+	mutation.HasFinalTime = c.config.Source.Map().Supports(release.FinalTimes)
 	op := &operation{key: mutation.Key, mutation: mutation}
 	err := c.execute(ctx, op)
 	for waitCount := 1; err == nil && op.result.Status == indexpb.Status_BUCKET_CLOSING; waitCount++ {

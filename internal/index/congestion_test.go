@@ -71,7 +71,7 @@ func (f *fixture) runMainJob(clients []*index.Client, oldNames []string, putRate
 				prefetchCount.Add(1)
 				onPeek = func(*indexpb.Object) {}
 			}
-			if _, err := client.GetVersionWithPeek(ctx, makeKey(name), nil, onPeek); !errors.Is(err, index.ErrNotFound) {
+			if _, err := client.ReadVersion(ctx, makeKey(name), nil, onPeek); !errors.Is(err, index.ErrNotFound) {
 				return err
 			}
 			return nil

@@ -38,7 +38,7 @@ const (
 
 func (op *operation) classify() trafficClass {
 	switch {
-	case op.mutation != nil && op.mutation.Kind.HasIdentity():
+	case op.mutation != nil && (op.mutation.Kind.HasIdentity() || op.mutation.Kind == indexpb.Mutation_ADVANCE_TIME):
 		return classMutation
 	case op.read.GetKind() == indexpb.Read_GET:
 		return classGet

@@ -112,18 +112,16 @@ func (f *fixture) put(name string, versionID uint64) index.Released {
 	return f.putObject(name, makeObject(versionID))
 }
 
-// putInEarlierSecond writes an object whose overwrite keeps the ModifiedMs of makeObject. Within one second, that
-// time would be provisional, and its confirmation depends on the duration of the commit.
-func (f *fixture) putInEarlierSecond(name string, versionID uint64) index.Released {
-	f.t.Helper()
-	return f.putObject(name, makeObjectAt(versionID, 234))
-}
-
 func (f *fixture) putObject(name string, object *indexpb.Object) index.Released {
 	f.t.Helper()
-	released, err := f.client.Put(f.ctx, makeKey(name), epoch, object, index.Conditions{})
+	result, err := f.client.Put(f.ctx, makeKey(name), epoch, object, index.Conditions{})
 	f.expectSuccess(err)
-	return released
+	return result.Released
+}
+
+func (f *fixture) replaceMetadata(name string, versionID uint64, object *indexpb.Object) error {
+	_, err := f.client.ReplaceMetadata(f.ctx, makeKey(name), epoch, versionID, object, index.Conditions{})
+	return err
 }
 
 // expectVersion treats version zero as an absent object.

@@ -89,7 +89,7 @@ func TestReadLeavesASiteWhoseStoresAreAllPaused(t *testing.T) {
 func TestPeekPrecedesTheResultOfItsGet(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		peekedIDs := make(chan uint64, 1)
-		_, err := f.client.GetVersionWithPeek(f.ctx, makeKey("key"), nil, func(object *indexpb.Object) { peekedIDs <- object.VersionId })
+		_, err := f.client.ReadVersion(f.ctx, makeKey("key"), nil, func(object *indexpb.Object) { peekedIDs <- object.VersionId })
 		f.expectSuccess(err)
 		if len(peekedIDs) != 1 || <-peekedIDs != 1 {
 			t.Error("onPeek was not called with version 1 before the result")

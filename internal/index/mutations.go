@@ -2,9 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -19,8 +16,6 @@ type Conditions struct {
 	IfMatch *indexpb.ETag
 	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
 	IfVersion *indexpb.ObjectVersion
-	// NeedsStoredTime makes a mutation that writes an object read its modification time if the response lacks the final one.
-	NeedsStoredTime bool
 
 	// The remaining conditions apply to a mutation that writes an object.
 
@@ -51,83 +46,39 @@ func (c *Client) buildArguments(conditions Conditions) *indexpb.Arguments {
 // mutation of the same key.
 type Released = []*clusterpb.ExtentBytes
 
+// WriteResult is the outcome of a mutation that writes an object.
+type WriteResult struct {
+	Released Released
+	// ConfigurationVersion is that of the bucket in the range. It includes every change that was acknowledged before the call.
+	ConfigurationVersion uint64
+}
+
 // Put replaces the object of key, or adds a version if the bucket is versioned. object.VersionId differs from
 // those of the key's other versions. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
-func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)}, conditions.NeedsStoredTime)
+func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (WriteResult, error) {
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)})
 }
 
-func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation, needsStoredTime bool) (Released, error) {
-	start, startMs := time.Now(), object.ModifiedMs
+func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (WriteResult, error) {
 	result, err := c.commitObject(ctx, key, epoch, object, mutation)
-	// The result of a repeated attempt has no details.
-	mayBeProvisional := result.GetDetails().GetHasProvisionalTime() || mutation.Ambiguous && mutation.TracksProvisionalTime
-	isResponseLost := mutation.Ambiguous
-	if err == nil && mayBeProvisional && mutation.Kind != indexpb.Mutation_EXPIRE {
-		// The write stands after a failure, and the next reader confirms its time.
-		confirmation := &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME}
-		finalMs, confirmErr := c.commitConfirmation(ctx, key, epoch, object, startMs+time.Since(start).Milliseconds(), confirmation)
-		if finalMs != 0 {
-			object.ModifiedMs = finalMs
-			return result.GetReleased(), nil
-		}
-		isResponseLost = isResponseLost || confirmation.Ambiguous || confirmErr != nil
+	if err == nil && mutation.Ambiguous && !mutation.HasFinalTime {
+		c.readStoredTime(ctx, key, object)
 	}
-	if err == nil && needsStoredTime && (mutation.Ambiguous || mayBeProvisional) {
-		err = c.readStoredTime(ctx, key, object, isResponseLost && mutation.TracksProvisionalTime)
-	}
-	return result.GetReleased(), err
-}
-
-// ConfirmTime makes the time of object final, if it is current. nowMs is from after its commit.
-// finalMs is zero if object is not current, or if the first response is lost.
-func (c *Client) ConfirmTime(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64) (finalMs int64, err error) {
-	return c.commitConfirmation(ctx, key, epoch, object, nowMs, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIRM_TIME})
-}
-
-func (c *Client) commitConfirmation(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, nowMs int64, mutation *indexpb.Mutation) (finalMs int64, err error) {
-	confirmed := &indexpb.Object{VersionId: object.VersionId, MetadataVersionId: object.MetadataVersionId, ModifiedMs: nowMs}
-	result, err := c.commitObject(ctx, key, epoch, confirmed, mutation)
-	switch {
-	case err == nil:
-		return result.GetDetails().GetModifiedMs(), nil
-	case errors.Is(err, ErrConditionFailed):
-		return 0, nil
-	}
-	return 0, err
-}
-
-// readStoredTime updates the ModifiedMs of a committed object, unless it has been replaced or deleted since.
-// In that case it fails if a lost response mayHaveChanged the time.
-func (c *Client) readStoredTime(ctx context.Context, key Key, object *indexpb.Object, mayHaveChanged bool) error {
-	stored, err := c.GetVersion(ctx, key, object.Selector())
-	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrBucketDeleted) {
-		// Wrapping err would let it match a value that promises that the mutation had no effect.
-		return fmt.Errorf("%w: read the stored modification time: %s", ErrOutcomeUnknown, err.Error())
-	}
-	if err != nil || !stored.IsSameWrite(object) {
-		// A successor of the same second shows that the time floor has neither raised nor moved the time.
-		if mayHaveChanged && stored.GetModifiedMs()/1000 != object.ModifiedMs/1000 {
-			return fmt.Errorf("%w: the object was replaced before its modification time %d was known to be final", ErrOutcomeUnknown, object.ModifiedMs)
-		}
-		return nil
-	}
-	if stored.HasProvisionalTime {
-		return fmt.Errorf("%w: the provisional modification time %d was not confirmed", ErrOutcomeUnknown, stored.ModifiedMs)
-	}
-	object.ModifiedMs = stored.ModifiedMs
-	return nil
+	return WriteResult{Released: result.GetReleased(), ConfigurationVersion: result.GetConfigurationVersion()}, err
 }
 
 // commitObject commits a mutation whose row is object. If the range's leader or time floor raises the
-// modification time, and the first response arrives, it updates object.ModifiedMs.
+// modification time, it updates object.ModifiedMs.
 // It sets object.HasVersionId from the status, which is also stored for a repeated attempt.
 func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	object.VersionNumber = 0
 	object.HasVersionId = false
 	object.FirstModifiedMs = 0
 	object.HasProvisionalTime = false
+	object.RestoredMs = 0
+	object.HasAmbiguousTime = false
+	object.NoncurrentSinceMs = 0
 	mutation.KeepsNoncurrentAge = true
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
@@ -152,11 +103,10 @@ func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions C
 
 // ReplaceMetadata replaces the object of key with object, keeping the current row's locators and tags.
 // It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID and conditions hold.
-func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
+func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) (WriteResult, error) {
 	arguments := c.buildArguments(conditions)
 	arguments.VersionId = versionID
-	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments}, conditions.NeedsStoredTime)
-	return err
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments})
 }
 
 // Relocate applies each of relocations to the row of key that holds its old locators. It fails with
@@ -184,11 +134,11 @@ func (c *Client) PutPart(ctx context.Context, key Key, epoch uint64, uploadID []
 // CompleteUpload replaces the object of key with object, whose locators, upload ID and part count
 // the range sets from the rows of parts, and removes the upload with all of its parts. It fails
 // with ErrAlreadyCompleted, ErrNoSuchUpload, ErrPartChanged or an error of conditions.
-func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (Released, error) {
+func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (WriteResult, error) {
 	arguments := c.buildArguments(conditions)
 	arguments.UploadId = uploadID
 	arguments.Parts = parts
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments}, conditions.NeedsStoredTime)
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments})
 }
 
 // AbortUpload removes an upload and its parts. It fails with ErrNoSuchUpload.

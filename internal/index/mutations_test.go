@@ -14,7 +14,7 @@ import (
 func TestPutGetDeleteReportReleasedBytes(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.expectVersion("a", 0)
-		f.expectReleased(f.putInEarlierSecond("a", 1))
+		f.expectReleased(f.put("a", 1))
 		f.expectReleased(f.put("a", 2), 1)
 		object, err := f.client.Get(f.ctx, makeKey("a"))
 		if err != nil || !object.EqualVT(makeObject(2)) {
@@ -91,7 +91,8 @@ func (f *fixture) completeUpload(name, uploadID string, versionID uint64, condit
 	for i, partVersion := range partVersions {
 		parts = append(parts, &indexpb.PartVersion{Number: uint32(i + 1), VersionId: partVersion})
 	}
-	return f.client.CompleteUpload(f.ctx, makeKey(name), epoch, []byte(uploadID), makeObject(versionID), parts, conditions)
+	result, err := f.client.CompleteUpload(f.ctx, makeKey(name), epoch, []byte(uploadID), makeObject(versionID), parts, conditions)
+	return result.Released, err
 }
 
 func (f *fixture) createUploadWithParts(name, uploadID string, partVersions ...uint64) {
@@ -104,7 +105,7 @@ func (f *fixture) createUploadWithParts(name, uploadID string, partVersions ...u
 
 func TestCompletionKeepsExactlyTheListedParts(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
-		f.putInEarlierSecond("video", 1)
+		f.put("video", 1)
 		f.createUploadWithParts("video", "u", 11, 12, 13)
 		f.createUploadWithParts("video", "u\x00", 31)
 		released, err := f.putPart("video", "u", 2, 22)
@@ -175,9 +176,9 @@ func TestCompletionAndSelfCopyKeepRelocatedLocators(t *testing.T) {
 		_, err := f.completeUpload("video", "u", 5, index.Conditions{}, 11, 12)
 		f.expectSuccess(err)
 		f.expectSuccess(relocate(11, 41))
-		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 4, makeObject(6), index.Conditions{}), index.ErrConditionFailed)
-		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("other"), epoch, 5, makeObject(6), index.Conditions{}), index.ErrNotFound)
-		f.expectSuccess(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 5, makeObject(6), index.Conditions{}))
+		f.expectError(f.replaceMetadata("video", 4, makeObject(6)), index.ErrConditionFailed)
+		f.expectError(f.replaceMetadata("other", 5, makeObject(6)), index.ErrNotFound)
+		f.expectSuccess(f.replaceMetadata("video", 5, makeObject(6)))
 		f.expectVersion("video", 6)
 		f.expectReferences("video", 41, 42)
 

@@ -20,32 +20,42 @@ func (c *Client) Get(ctx context.Context, key Key) (*indexpb.Object, error) {
 
 // GetVersion returns a version of key, which may be a delete marker, or ErrNotFound. A nil selector names the current one.
 func (c *Client) GetVersion(ctx context.Context, key Key, selector *indexpb.VersionSelector) (*indexpb.Object, error) {
-	return c.GetVersionWithPeek(ctx, key, selector, nil)
+	version, err := c.ReadVersion(ctx, key, selector, nil)
+	return version.Object, err
 }
 
-// GetVersionWithPeek is GetVersion, which first calls onPeek, unless that is nil, with a replica's
+// VersionRead is a version, and the state of its range in the same snapshot.
+type VersionRead struct {
+	Object *indexpb.Object
+	// TimeFloorMs is a whole second. No later write of the key has an earlier time. A store of release 0.4.0 reports zero.
+	TimeFloorMs int64
+	// ConfigurationVersion is as in WriteResult.
+	ConfigurationVersion uint64
+}
+
+// ReadVersion is GetVersion, which first calls onPeek, unless that is nil, with a replica's
 // unconfirmed copy of the object. onPeek must not block, and is called at most once, possibly after the
 // return. Its object may be of any earlier version: it is only a hint for work that the result confirms.
-func (c *Client) GetVersionWithPeek(ctx context.Context, key Key, selector *indexpb.VersionSelector, onPeek func(*indexpb.Object)) (*indexpb.Object, error) {
+func (c *Client) ReadVersion(ctx context.Context, key Key, selector *indexpb.VersionSelector, onPeek func(*indexpb.Object)) (VersionRead, error) {
 	start := time.Now()
 	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector}
 	op := &operation{key: read.Key, read: read, onPeek: onPeek}
 	if err := c.execute(ctx, op); err != nil {
-		return nil, err
+		return VersionRead{}, err
 	}
 	result := op.result
 	if err := convertStatus(result.Status); err != nil && len(result.Row) == 0 {
-		return nil, err
+		return VersionRead{}, err
 	}
 	c.recordGetLatency(time.Since(start))
 	object := new(indexpb.Object)
 	if err := indexpb.DecodeRow(result.Row, object); err != nil {
-		return nil, err
+		return VersionRead{}, err
 	}
 	if selector != nil && !selector.EqualVT(object.Selector()) {
-		return nil, ErrNotFound // A store of the previous release ignores the selector.
+		return VersionRead{}, ErrNotFound // A store of the previous release ignores the selector.
 	}
-	return object, nil
+	return VersionRead{Object: object, TimeFloorMs: result.TimeFloorMs, ConfigurationVersion: result.ConfigurationVersion}, nil
 }
 
 // GetUpload returns an upload and at most limit of its parts above afterPartNumber, in order, from

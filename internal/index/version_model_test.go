@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/release"
 )
 
 var modelNames = []string{"a", "a\x00", "a/x", "a/y", "b"}
@@ -160,8 +161,10 @@ func (m *versionModel) expectNoRows(name string) {
 	}
 }
 
+// The rows of the previous cluster version lack the time at which they became noncurrent.
 func TestPageReportsTheSuccessorThatExistsInItsSnapshot(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Baseline) })
 		f.configureBucket(1, versioningEnabled)
 		for id := uint64(1); id <= 4; id++ {
 			_, err := f.client.Put(f.ctx, makeKey("m"), epoch, &indexpb.Object{VersionId: id, ModifiedMs: int64(id) * 1000}, index.Conditions{})

@@ -66,7 +66,8 @@ func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expir
 		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
 	}
 	if marker != nil {
-		return c.writeObject(ctx, key, epoch, marker, mutation, false)
+		result, err := c.commitObject(ctx, key, epoch, marker, mutation)
+		return result.GetReleased(), err
 	}
 	return c.mutate(ctx, key, epoch, mutation)
 }

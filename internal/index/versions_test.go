@@ -117,7 +117,7 @@ func TestUnversionedMutationDestroysNoVersion(t *testing.T) {
 		f.configureBucket(2, clusterpb.Versioning_VERSIONING_OFF) // The bucket stays versioned.
 		_, err := f.client.Delete(f.ctx, makeKey("m"), epoch, index.Conditions{})
 		f.expectError(err, index.ErrBucketVersioned)
-		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("m"), epoch, 1, makeObject(1), index.Conditions{}), index.ErrBucketVersioned)
+		f.expectError(f.replaceMetadata("m", 1, makeObject(1)), index.ErrBucketVersioned)
 		f.expectVersion("m", 1)
 	})
 }

@@ -62,15 +62,17 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 	for i, part := range parts {
 		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}
 	}
+	var result index.WriteResult
 	err = s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
-		return s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
+		result, err = s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
+		return result.Released, err
 	})
-	return decodeInfo(row), err
+	return decodeInfo(row, result.ConfigurationVersion), err
 }
 
 // selectParts returns the stored row of each listed part. Both lists are in ascending order.

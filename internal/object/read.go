@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -28,22 +30,35 @@ func (s *Store) Get(ctx context.Context, address Address) (*Object, error) {
 }
 
 func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*indexpb.Object)) (*Object, error) {
-	var row *indexpb.Object
-	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
-		row, err = s.config.Index.GetVersionWithPeek(ctx, address.toKey(), address.toSelector(), onPeek)
-		if err == nil {
-			row, err = s.readConfirmedRow(ctx, address, row)
-		}
-		return err
-	})
+	read, err := s.readVersion(ctx, address, onPeek)
 	if err != nil {
 		return nil, err
 	}
-	version := &Object{Info: decodeInfo(row), address: address, row: row}
-	if row.IsDeleteMarker {
+	version := s.newObject(address, read)
+	if read.Object.IsDeleteMarker {
 		return nil, &DeleteMarkerError{version}
 	}
 	return version, nil
+}
+
+func (s *Store) readVersion(ctx context.Context, address Address, onPeek func(*indexpb.Object)) (read index.VersionRead, err error) {
+	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
+		read, err = s.config.Index.ReadVersion(ctx, address.toKey(), address.toSelector(), onPeek)
+		return err
+	})
+	return read, err
+}
+
+func (s *Store) newObject(address Address, read index.VersionRead) *Object {
+	row := read.Object
+	version := &Object{Info: decodeInfo(row, read.ConfigurationVersion), address: address, row: row}
+	version.IsSecondClosed = s.isSecondClosed(read)
+	// A version ID other than null names the same bytes forever.
+	if row.RestoredMs != 0 && !address.toSelector().GetHasVersionId() {
+		version.Restored = time.UnixMilli(row.RestoredMs)
+		version.HasAmbiguousTime = row.HasAmbiguousTime
+	}
+	return version
 }
 
 // WriteRange writes verified bytes of the object to w, in bounded memory. It calls w only with

@@ -73,7 +73,7 @@ func decodeChecksum(algorithm, checksumType uint32, digest []byte) checksum.Valu
 	return checksum.Value{Algorithm: checksum.Algorithm(algorithm), Type: checksum.Type(checksumType), Digest: digest}
 }
 
-func decodeInfo(row *indexpb.Object) Info {
+func decodeInfo(row *indexpb.Object, configurationVersion uint64) Info {
 	info := Info{
 		Size:      int64(row.Size),
 		ETag:      formatETag(row.Etag, row.PartCount),
@@ -82,7 +82,7 @@ func decodeInfo(row *indexpb.Object) Info {
 		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
 		VersionID: row.FormatVersionID(),
 
-		HasProvisionalTime: row.HasProvisionalTime,
+		ConfigurationVersion: configurationVersion,
 	}
 	for _, part := range row.Parts {
 		info.Parts = append(info.Parts, Part{

@@ -95,8 +95,6 @@ type Content struct {
 	// ExpectsVersionID, if not nil, makes Put fail with ErrVersioningChanged unless it tells whether the object gets
 	// that ID.
 	ExpectsVersionID *bool
-	// NeedsStoredTime means that the caller of Put reports Info.Modified, which can otherwise be too early after a repeated commit.
-	NeedsStoredTime bool
 	// isPart means that the locators will share a row with those of other parts.
 	isPart bool
 }
@@ -107,12 +105,26 @@ type Info struct {
 	Size      int64
 	ETag      string // Unquoted.
 	Modified  time.Time
-	// HasProvisionalTime means that the second of Modified does not distinguish this object from an earlier one.
-	HasProvisionalTime bool
-	Checksum           checksum.Value
-	Metadata           Metadata
+	// IsSecondClosed means that no later write of the key has the second of Modified, or an earlier one. Only reads set it.
+	IsSecondClosed bool
+	// Restored is zero unless the version has replaced a newer state of the address that was read.
+	Restored time.Time
+	// HasAmbiguousTime means that such a state may have had the second of Modified.
+	HasAmbiguousTime bool
+	// ConfigurationVersion is that of the bucket in the key's range, which can be ahead of the cached map.
+	ConfigurationVersion uint64
+	Checksum             checksum.Value
+	Metadata             Metadata
 	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
 	Parts []Part
+}
+
+// IsModifiedSince reports whether a client that has read the address with the date since may have another version.
+func (i *Info) IsModifiedSince(since time.Time) bool {
+	if since.Unix() == i.Modified.Unix() {
+		return i.HasAmbiguousTime
+	}
+	return since.Unix() < i.Modified.Unix() || !i.Restored.IsZero() && since.Unix() <= i.Restored.Unix()
 }
 
 // Part describes one part of a multipart upload or object.

@@ -62,8 +62,8 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 	}
 	row.ModifiedMs = now.UnixMilli()
 	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
-		released, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites, KeepsNoncurrentNullVersion: true})
-		s.reportGarbage(released)
+		result, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites, KeepsNoncurrentNullVersion: true})
+		s.reportGarbage(result.Released)
 		isStored = err == nil
 		if errors.Is(err, index.ErrConditionFailed) {
 			return nil

@@ -14,8 +14,8 @@ import (
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
 	indexConditions := conditions.toIndex()
 	indexConditions.ExpectsVersionID = content.ExpectsVersionID
-	indexConditions.NeedsStoredTime = content.NeedsStoredTime
 	var row *indexpb.Object
+	var result index.WriteResult
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
@@ -33,20 +33,20 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			Tags:              metadata.Tags,
 			Locators:          stored.locators,
 		}
-		return s.config.Index.Put(ctx, address.toKey(), epoch, row, indexConditions)
+		result, err = s.config.Index.Put(ctx, address.toKey(), epoch, row, indexConditions)
+		return result.Released, err
 	})
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row), nil
+	return decodeInfo(row, result.ConfigurationVersion), nil
 }
 
 // ReplaceMetadata is the self-copy. It returns ErrConflict if the bytes of object were
 // replaced, or if conditions, which held for object, no longer hold. It keeps the tags. In a versioned
 // bucket it returns ErrBucketVersioned, and the caller writes a new version.
 func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (Info, error) {
-	indexConditions := conditions.toIndex()
-	indexConditions.NeedsStoredTime = true
+	var result index.WriteResult
 	row := object.row.CloneVT()
 	row.Locators = nil
 	row.MetadataVersionId = rand.Uint64()
@@ -58,7 +58,7 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
-		err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, indexConditions)
+		result, err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, conditions.toIndex())
 		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
 			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
 		}
@@ -67,5 +67,5 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row), nil
+	return decodeInfo(row, result.ConfigurationVersion), nil
 }

@@ -51,10 +51,3 @@ type StateMachine interface {
 	// delivered, so that rows cached in memory are written once per batch.
 	Flush(batch *Batch) error
 }
-
-// SplitInheritor is a StateMachine that keeps volatile state across a split. No row may depend on that state.
-type SplitInheritor interface {
-	// InheritFrom precedes every other call of the new state machines of the parent and the children.
-	// parent is the state machine that applied the commands before the split.
-	InheritFrom(parent StateMachine)
-}

@@ -126,6 +126,6 @@ func (h *Host) startCreatedGroup(batch *Batch) *replica {
 	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest})
 	failStoreOnError(h.store.commit(batch, pebble.Sync))
 	h.config.Observer.ObserveCreation(descriptor, initialIndex)
-	r.startNewGroup(leaderID, true, nil)
+	r.startNewGroup(leaderID, true)
 	return r
 }

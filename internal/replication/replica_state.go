@@ -69,7 +69,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 	}
 	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
 	if err == nil {
-		err = r.loadStateMachine(nil)
+		err = r.loadStateMachine()
 	}
 	if err != nil {
 		return err
@@ -86,12 +86,8 @@ func (h *Host) loadReplica(groupID uint64) error {
 	return nil
 }
 
-// loadStateMachine takes a splitParent only after a split.
-func (r *replica) loadStateMachine(splitParent StateMachine) error {
+func (r *replica) loadStateMachine() error {
 	stateMachine, err := r.host.newStateMachine(r.descriptor)
-	if inheritor, isInheritor := stateMachine.(SplitInheritor); isInheritor && splitParent != nil && err == nil {
-		inheritor.InheritFrom(splitParent)
-	}
 	r.stateMachine.Store(&stateMachine)
 	return err
 }

@@ -112,11 +112,10 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 
 	// The children become visible first, so that Lookup finds an owner for every key at all times.
 	// They apply nothing before the parent has given up their rows, below.
-	splitParent := *r.stateMachine.Load()
-	failStoreOnError(r.loadStateMachine(splitParent))
+	failStoreOnError(r.loadStateMachine())
 	for i, child := range slices.Backward(children) {
 		// If the parent is unconfirmed, an earlier run may have applied this split, and used the child.
-		child.startNewGroup(split.Children[i].LeaderReplicaId, r.election.IsConfirmed(), splitParent)
+		child.startNewGroup(split.Children[i].LeaderReplicaId, r.election.IsConfirmed())
 	}
 	r.publishStatus()
 	h.deliverEarlyMessages()
@@ -136,8 +135,8 @@ func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint
 
 // startNewGroup starts the replica that writeNewGroup returned. If isFirstRun, it leads or follows
 // at once: the votes of the first term are part of the initial state, so no election is needed.
-func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool, splitParent StateMachine) {
-	failStoreOnError(r.loadStateMachine(splitParent))
+func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
+	failStoreOnError(r.loadStateMachine())
 	if isFirstRun {
 		r.election.Confirm()
 	}

@@ -36,16 +36,6 @@ func (h *Host) Status(groupID uint64) (status ReplicaStatus, found bool) {
 	return h.replicaTable.find(groupID).getStatus()
 }
 
-// GetStateMachine returns the state machine of the local replica of groupID, or nil. It may be applying a command.
-func (h *Host) GetStateMachine(groupID uint64) StateMachine {
-	if r := h.replicaTable.find(groupID); r != nil {
-		if stateMachine := r.stateMachine.Load(); stateMachine != nil {
-			return *stateMachine
-		}
-	}
-	return nil
-}
-
 // Lookup returns the state of the local replica that owns key.
 func (h *Host) Lookup(key []byte) (status ReplicaStatus, found bool) {
 	status, found = h.replicaTable.findPreceding(key).getStatus()

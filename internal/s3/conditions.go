@@ -34,21 +34,17 @@ func (c preconditions) evaluate(info *object.Info) int {
 		if !matchesETag(c.ifMatch, info.ETag) {
 			return http.StatusPreconditionFailed
 		}
-	} else if since, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && isModifiedSince(info, since) {
+	} else if since, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && info.IsModifiedSince(since) {
 		return http.StatusPreconditionFailed
 	}
 	if c.ifNoneMatch != "" {
 		if matchesETag(strings.ReplaceAll(c.ifNoneMatch, `W/"`, `"`), info.ETag) {
 			return http.StatusNotModified
 		}
-	} else if since, isValid := parseHTTPDate(c.ifModifiedSince); isValid && !isModifiedSince(info, since) {
+	} else if since, isValid := parseHTTPDate(c.ifModifiedSince); isValid && !info.IsModifiedSince(since) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
-}
-
-func isModifiedSince(info *object.Info, since time.Time) bool {
-	return info.Modified.Unix() > since.Unix() || info.HasProvisionalTime && info.Modified.Unix() == since.Unix()
 }
 
 // dateLayouts are the three of HTTP, and the variants of RFC 5322 with a one-digit day or a numeric zone.
@@ -79,10 +75,8 @@ func matchesETag(list, etag string) bool {
 func unquoteETag(text string) string { return strings.Trim(text, "\" \t\r\n") }
 
 // matchesIfRange reports whether the Range header applies, given the If-Range header ifRange.
+// A date never matches, because two versions can share a second, and the client would join their bytes.
 func matchesIfRange(ifRange string, info *object.Info) bool {
-	if date, isDate := parseHTTPDate(ifRange); isDate {
-		return date.Unix() == info.Modified.Unix() && !info.HasProvisionalTime
-	}
 	return ifRange == "" || unquoteETag(ifRange) == info.ETag
 }
 

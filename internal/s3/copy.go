@@ -215,7 +215,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	}
 	return write(object.Content{
 		Client: r.identifyClient(), Body: body, Size: selected.length,
-		VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID), NeedsStoredTime: true,
+		VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID),
 	})
 }
 

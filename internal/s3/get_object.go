@@ -79,6 +79,7 @@ func (r *request) getConditionally(get func(context.Context, object.Address) (*o
 	if current, err = get(r.ctx, r.address()); err != nil {
 		return nil, false, r.describeAbsentVersion(err)
 	}
+	current = r.closeSecond(current)
 	status := r.conditions.evaluate(&current.Info)
 	if status == http.StatusPreconditionFailed {
 		return nil, false, errPreconditionFailed
@@ -91,10 +92,6 @@ func (r *request) writeNotModified(info *object.Info) error {
 	r.setVersionHeader(info)
 	r.setLastModified(info)
 	return r.writeEmpty(http.StatusNotModified)
-}
-
-func (r *request) setLastModified(info *object.Info) {
-	r.setHeader("Last-Modified", info.Modified.UTC().Format(http.TimeFormat))
 }
 
 func (o *objectResponse) selectBytes() (err error) {

@@ -39,6 +39,8 @@ type handler struct {
 	corsCache      corsCache
 	memory         documentMemory
 	lastRequestID  atomic.Uint64
+
+	lastConfigurationFailure atomic.Pointer[time.Time] // See findConfiguredBucket.
 }
 
 func newHandler(options Options) *handler {

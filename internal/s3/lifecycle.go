@@ -134,11 +134,11 @@ func (d *xmlDocument) addOptionalCount(name string, count uint32) {
 	}
 }
 
-// setExpirationHeader reports when the rules in the cached map will expire the current version.
+// setExpirationHeader reports when the bucket's rules will expire the current version, unless those rules are unavailable.
 func (r *request) setExpirationHeader(info *object.Info) {
 	subject := lifecycle.Subject{Key: r.key, HasContent: true, Size: uint64(info.Size), Tags: info.Metadata.Tags}
-	rule, expiryTime := lifecycle.Rules(r.bucket.LifecycleRules).FindExpiration(subject, info.Modified)
+	rule, expiryTime := lifecycle.Rules(r.findConfiguredBucket(info).GetLifecycleRules()).FindExpiration(subject, info.Modified)
 	if rule != nil && !r.query.Has("versionId") {
-		r.setHeader("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, expiryTime.UTC().Format(http.TimeFormat), url.PathEscape(rule.Id)))
+		r.setHeader("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, formatHTTPDate(expiryTime), url.PathEscape(rule.Id)))
 	}
 }

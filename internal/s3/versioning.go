@@ -75,7 +75,7 @@ func validateVersionID(versionID string, isPresent bool) error {
 
 // setVersionHeader names the version that a request read.
 func (r *request) setVersionHeader(info *object.Info) {
-	if info.VersionID != object.NullVersionID || r.isBucketVersioned() {
+	if info.VersionID != object.NullVersionID || r.isBucketVersioned() || r.findConfiguredBucket(info).GetVersioning() != clusterpb.Versioning_VERSIONING_OFF {
 		r.setHeader("x-amz-version-id", info.VersionID)
 	}
 }
@@ -102,7 +102,7 @@ func (r *request) describeAbsentVersion(err error) error {
 		return translateAbsentVersion(err, r.address())
 	}
 	r.setHeader("Allow", http.MethodDelete)
-	r.setLastModified(&object.Info{Modified: marker.Modified})
+	r.setHeader("Last-Modified", formatHTTPDate(marker.Modified))
 	return errMethodNotAllowed.withMessage("The version is a delete marker.")
 }
 

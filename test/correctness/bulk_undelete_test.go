@@ -97,7 +97,8 @@ func checkBulkUndelete(t *testing.T, keyCount, concurrency int) {
 			time.Sleep(maxLostWrites)
 		}
 		changeKeys(12*time.Second/time.Duration(keyCount), func(key index.Key, epoch uint64) (index.Released, error) {
-			return f.Node(0).Index.Put(t.Context(), key, epoch, &indexpb.Object{ContentType: strings.Repeat("x", 6_000_000/keyCount)}, index.Conditions{})
+			result, err := f.Node(0).Index.Put(t.Context(), key, epoch, &indexpb.Object{ContentType: strings.Repeat("x", 6_000_000/keyCount)}, index.Conditions{})
+			return result.Released, err
 		})
 		deletionTime := time.Now()
 		time.Sleep(time.Second)

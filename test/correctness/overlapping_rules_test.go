@@ -11,12 +11,10 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
-// The expiry of "short" restarts the age of "long", which then remains and is the newer version that "oldest" needs.
+// The expiry of "short" must not restart the age of "long", which would then remain and be the newer version that "oldest" needs.
 func TestOverlappingRulesWithDifferentAgesLeaveNoDueVersion(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `keeps its oldest version beside a newer noncurrent one`, IsIntermittent: true})
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount = 10

@@ -32,7 +32,7 @@ func TestRestartWithClocksBehindRepeatsNoLastModified(t *testing.T) {
 		f.requireSuccess(http.MethodPut, "other", "raises the time floor")
 		restartNodes(-55 * time.Second)
 		f.requireSuccess(http.MethodPut, "key", "cached")
-		modified := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
+		modified := f.waitForClosedDate("key")
 		time.Sleep(2 * time.Second)
 		f.requireSuccess(http.MethodPut, "key", "new")
 		if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", modified); actual.status != http.StatusOK {
@@ -74,7 +74,7 @@ func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
 		const stepBack = 55 * time.Second
 		f, restartNodes := newFixtureWithClockOffset(t)
 		f.requireSuccess(http.MethodPut, "key", "cached")
-		header := f.requireSuccess(http.MethodHead, "key", "").header.Get("Last-Modified")
+		header := f.waitForClosedDate("key")
 		modified, err := http.ParseTime(header)
 		requireNoError(t, err)
 		restartNodes(-stepBack)

@@ -108,6 +108,30 @@ func TestNginxForwardsLargeHeaders(t *testing.T) {
 	}
 }
 
+// A Date after Last-Modified promises that no later version has that date, so only the gateway may choose it.
+func TestNginxForwardsTheDateOfTheGateway(t *testing.T) {
+	const date = "Mon, 02 Jan 2006 15:04:05 GMT"
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Date", date)
+		writer.Header().Set("Last-Modified", date)
+	}))
+	defer gateway.Close()
+	transport, err := startNginx(t, gateway.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	request := httptest.NewRequest(http.MethodGet, "http://localhost/photos/key", nil)
+	request.Header.Set("If-Modified-Since", date) // The gateway has found a restored version modified.
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if actual := strings.Join(response.Header["Date"], "; "); actual != date || response.StatusCode != http.StatusOK {
+		t.Errorf("the status is %d and Date %q, expected 200 and %q", response.StatusCode, actual, date)
+	}
+}
+
 // Neither direction may wait for the client: a signature expires, and a gateway closes a download that makes no progress.
 func TestNginxDoesNotDelayTransfers(t *testing.T) {
 	const downloadMiB = 1024 + 128 // Above the default proxy_max_temp_file_size and the socket buffers.

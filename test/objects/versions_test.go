@@ -3,13 +3,11 @@ package objects
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func (f *fixture) enableVersioning() {
@@ -47,23 +45,6 @@ func TestNoncurrentVersionsSurviveRepackingAndAreCollectedAfterDeletion(t *testi
 		}
 		f.waitUntilDrivesAreEmpty()
 	}, "repack_age=15s")
-}
-
-func TestRemovalOfTheCurrentVersionDoesNotLowerTheKeysTime(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the key's time has decreased`})
-	runWithCluster(t, func(t *testing.T, f *fixture) {
-		f.enableVersioning()
-		f.putObject("photo", []byte("old"))
-		time.Sleep(3 * time.Second)
-		f.putObject("photo", []byte("new"))
-		removed := f.getObject("photo")
-		address := f.toAddress("photo")
-		address.VersionID = removed.VersionID
-		requireError(t, f.store().Delete(t.Context(), address, object.Conditions{}), nil)
-		if restored := f.getObject("photo"); restored.Modified.Before(removed.Modified) {
-			t.Errorf("the key's time has decreased from %v to %v", removed.Modified, restored.Modified)
-		}
-	})
 }
 
 func TestAuditChecksAHistoryThatExceedsAPage(t *testing.T) {

@@ -96,11 +96,14 @@ type Object struct {
 	IsDeleteMarker bool             `protobuf:"varint,23,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	// If this null version replaced a current one in a suspended bucket, the modified_ms of the first in that series.
 	// The range sets it.
-	FirstModifiedMs int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
-	// An earlier object of the key may have been served with this second long after it. The range sets it.
-	HasProvisionalTime bool `protobuf:"varint,31,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	FirstModifiedMs    int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
+	HasProvisionalTime bool  `protobuf:"varint,31,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // Only the mutations of release 0.4.0 set it. Readers ignore it.
+	// The range sets the next three fields, which need release.FinalTimes.
+	RestoredMs        int64 `protobuf:"varint,32,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`                        // When the version last became current again, or returned after its deletion.
+	HasAmbiguousTime  bool  `protobuf:"varint,33,opt,name=has_ambiguous_time,json=hasAmbiguousTime,proto3" json:"has_ambiguous_time,omitempty"`    // The version is restored, and another of its key may have been read with its second.
+	NoncurrentSinceMs int64 `protobuf:"varint,34,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // When the version was superseded. Zero for a current version and for a delete marker.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -271,6 +274,27 @@ func (x *Object) GetHasProvisionalTime() bool {
 		return x.HasProvisionalTime
 	}
 	return false
+}
+
+func (x *Object) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
+}
+
+func (x *Object) GetHasAmbiguousTime() bool {
+	if x != nil {
+		return x.HasAmbiguousTime
+	}
+	return false
+}
+
+func (x *Object) GetNoncurrentSinceMs() int64 {
+	if x != nil {
+		return x.NoncurrentSinceMs
+	}
+	return 0
 }
 
 type Header struct {
@@ -639,8 +663,9 @@ type WriterResults struct {
 	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	Watermark     uint64                 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	MaxEpoch      uint64                 `protobuf:"varint,3,opt,name=max_epoch,json=maxEpoch,proto3" json:"max_epoch,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"` // Ascending in a checkpoint.
-	Statuses      []byte                 `protobuf:"bytes,5,opt,name=statuses,proto3" json:"statuses,omitempty"`           // One Status per sequence.
+	Sequences     []uint64               `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`                // Ascending in a checkpoint.
+	Statuses      []byte                 `protobuf:"bytes,5,opt,name=statuses,proto3" json:"statuses,omitempty"`                          // One Status per sequence.
+	RaisedTimes   []*RaisedTime          `protobuf:"bytes,6,rep,name=raised_times,json=raisedTimes,proto3" json:"raised_times,omitempty"` // In log order. Needs release.FinalTimes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +735,66 @@ func (x *WriterResults) GetStatuses() []byte {
 	return nil
 }
 
+func (x *WriterResults) GetRaisedTimes() []*RaisedTime {
+	if x != nil {
+		return x.RaisedTimes
+	}
+	return nil
+}
+
+// RaisedTime is the time that a range gave to the object of a mutation, in place of the writer's.
+type RaisedTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ModifiedMs    int64                  `protobuf:"varint,2,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaisedTime) Reset() {
+	*x = RaisedTime{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaisedTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaisedTime) ProtoMessage() {}
+
+func (x *RaisedTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaisedTime.ProtoReflect.Descriptor instead.
+func (*RaisedTime) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RaisedTime) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RaisedTime) GetModifiedMs() int64 {
+	if x != nil {
+		return x.ModifiedMs
+	}
+	return 0
+}
+
 // ResultRecord is a checkpoint of all writer results, or the changes of one log entry since then.
 type ResultRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -721,7 +806,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +818,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +831,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResultRecord) GetCheckpointNumber() uint64 {
@@ -773,7 +858,7 @@ type EpochFloor struct {
 
 func (x *EpochFloor) Reset() {
 	*x = EpochFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +870,7 @@ func (x *EpochFloor) String() string {
 func (*EpochFloor) ProtoMessage() {}
 
 func (x *EpochFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +883,7 @@ func (x *EpochFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochFloor.ProtoReflect.Descriptor instead.
 func (*EpochFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochFloor) GetEpoch() uint64 {
@@ -813,14 +898,14 @@ type TimeFloor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
-	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted.
+	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Only the mutations of release 0.4.0 use it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +917,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +930,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimeFloor) GetTimeMs() int64 {
@@ -881,7 +966,7 @@ type BucketConfiguration struct {
 
 func (x *BucketConfiguration) Reset() {
 	*x = BucketConfiguration{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +978,7 @@ func (x *BucketConfiguration) String() string {
 func (*BucketConfiguration) ProtoMessage() {}
 
 func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +991,7 @@ func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
 func (*BucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketConfiguration) GetVersion() uint64 {
@@ -940,7 +1025,7 @@ type VersionNumber struct {
 
 func (x *VersionNumber) Reset() {
 	*x = VersionNumber{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1037,7 @@ func (x *VersionNumber) String() string {
 func (*VersionNumber) ProtoMessage() {}
 
 func (x *VersionNumber) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1050,7 @@ func (x *VersionNumber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionNumber.ProtoReflect.Descriptor instead.
 func (*VersionNumber) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionNumber) GetNumber() uint64 {
@@ -979,7 +1064,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\x8a\x06\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\x89\a\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -1004,7 +1089,11 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x0ehas_version_id\x18\x16 \x01(\bR\fhasVersionId\x12(\n" +
 	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\x12*\n" +
 	"\x11first_modified_ms\x18\x1e \x01(\x03R\x0ffirstModifiedMs\x120\n" +
-	"\x14has_provisional_time\x18\x1f \x01(\bR\x12hasProvisionalTime\"2\n" +
+	"\x14has_provisional_time\x18\x1f \x01(\bR\x12hasProvisionalTime\x12\x1f\n" +
+	"\vrestored_ms\x18  \x01(\x03R\n" +
+	"restoredMs\x12,\n" +
+	"\x12has_ambiguous_time\x18! \x01(\bR\x10hasAmbiguousTime\x12.\n" +
+	"\x13noncurrent_since_ms\x18\" \x01(\x03R\x11noncurrentSinceMs\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
@@ -1038,13 +1127,19 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\v\n" +
 	"\aCLOSING\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02\"\xa1\x01\n" +
+	"\aDELETED\x10\x02\"\xe0\x01\n" +
 	"\rWriterResults\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1b\n" +
 	"\tmax_epoch\x18\x03 \x01(\x04R\bmaxEpoch\x12\x1c\n" +
 	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12\x1a\n" +
-	"\bstatuses\x18\x05 \x01(\fR\bstatuses\"t\n" +
+	"\bstatuses\x18\x05 \x01(\fR\bstatuses\x12=\n" +
+	"\fraised_times\x18\x06 \x03(\v2\x1a.tristore.index.RaisedTimeR\vraisedTimes\"I\n" +
+	"\n" +
+	"RaisedTime\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
+	"modifiedMs\"t\n" +
 	"\fResultRecord\x12+\n" +
 	"\x11checkpoint_number\x18\x01 \x01(\x04R\x10checkpointNumber\x127\n" +
 	"\awriters\x18\x02 \x03(\v2\x1d.tristore.index.WriterResultsR\awriters\"\"\n" +
@@ -1077,7 +1172,7 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(BucketMarker_State)(0),     // 0: tristore.index.BucketMarker.State
 	(*Object)(nil),              // 1: tristore.index.Object
@@ -1087,31 +1182,33 @@ var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(*Part)(nil),                // 5: tristore.index.Part
 	(*BucketMarker)(nil),        // 6: tristore.index.BucketMarker
 	(*WriterResults)(nil),       // 7: tristore.index.WriterResults
-	(*ResultRecord)(nil),        // 8: tristore.index.ResultRecord
-	(*EpochFloor)(nil),          // 9: tristore.index.EpochFloor
-	(*TimeFloor)(nil),           // 10: tristore.index.TimeFloor
-	(*BucketConfiguration)(nil), // 11: tristore.index.BucketConfiguration
-	(*VersionNumber)(nil),       // 12: tristore.index.VersionNumber
-	(*clusterpb.Locator)(nil),   // 13: tristore.cluster.Locator
-	(*clusterpb.Tag)(nil),       // 14: tristore.cluster.Tag
-	(clusterpb.Versioning)(0),   // 15: tristore.cluster.Versioning
+	(*RaisedTime)(nil),          // 8: tristore.index.RaisedTime
+	(*ResultRecord)(nil),        // 9: tristore.index.ResultRecord
+	(*EpochFloor)(nil),          // 10: tristore.index.EpochFloor
+	(*TimeFloor)(nil),           // 11: tristore.index.TimeFloor
+	(*BucketConfiguration)(nil), // 12: tristore.index.BucketConfiguration
+	(*VersionNumber)(nil),       // 13: tristore.index.VersionNumber
+	(*clusterpb.Locator)(nil),   // 14: tristore.cluster.Locator
+	(*clusterpb.Tag)(nil),       // 15: tristore.cluster.Tag
+	(clusterpb.Versioning)(0),   // 16: tristore.cluster.Versioning
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
 	2,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	13, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	14, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
 	3,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	14, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
+	15, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
 	2,  // 4: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	14, // 5: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
-	13, // 6: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	15, // 5: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
+	14, // 6: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
 	0,  // 7: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	7,  // 8: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
-	15, // 9: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 8: tristore.index.WriterResults.raised_times:type_name -> tristore.index.RaisedTime
+	7,  // 9: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	16, // 10: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -1125,7 +1222,7 @@ func file_internal_index_indexpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,7 +141,7 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
-	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // row has the version of an object with a provisional time, and a time from after its commit.
+	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // The second commit of release 0.4.0. row has the version of an object, and a time from after its commit.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -149,6 +149,7 @@ const (
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
 	Mutation_RECORD_SPLIT           Mutation_Kind = 37 // row is a SplitRecord.
 	Mutation_CONFIGURE_BUCKET       Mutation_Kind = 48
+	Mutation_ADVANCE_TIME           Mutation_Kind = 49 // Raises the time floor to modified_ms. Needs release.FinalTimes.
 	// The leader executes the last two, which are never part of a command.
 	Mutation_SPLIT Mutation_Kind = 38
 	Mutation_MOVE  Mutation_Kind = 39
@@ -178,6 +179,7 @@ var (
 		36: "FINISH_BUCKET_DELETION",
 		37: "RECORD_SPLIT",
 		48: "CONFIGURE_BUCKET",
+		49: "ADVANCE_TIME",
 		38: "SPLIT",
 		39: "MOVE",
 	}
@@ -203,6 +205,7 @@ var (
 		"FINISH_BUCKET_DELETION": 36,
 		"RECORD_SPLIT":           37,
 		"CONFIGURE_BUCKET":       48,
+		"ADVANCE_TIME":           49,
 		"SPLIT":                  38,
 		"MOVE":                   39,
 	}
@@ -471,8 +474,10 @@ type Mutation struct {
 	Retry                 bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                                                 // The mutation was delayed or sent before, so it is backlog and not new load.
 	Ambiguous             bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                                                         // An earlier attempt has an unknown outcome, which a refusal would not resolve.
 	KeepsNoncurrentAge    bool                   `protobuf:"varint,15,opt,name=keeps_noncurrent_age,json=keepsNoncurrentAge,proto3" json:"keeps_noncurrent_age,omitempty"`          // A new null version may get Object.first_modified_ms.
-	TracksProvisionalTime bool                   `protobuf:"varint,14,opt,name=tracks_provisional_time,json=tracksProvisionalTime,proto3" json:"tracks_provisional_time,omitempty"` // It may set Object.has_provisional_time or TimeFloor.has_deletion.
+	TracksProvisionalTime bool                   `protobuf:"varint,14,opt,name=tracks_provisional_time,json=tracksProvisionalTime,proto3" json:"tracks_provisional_time,omitempty"` // Set by release 0.4.0. It may set Object.has_provisional_time or TimeFloor.has_deletion.
+	HasFinalTime          bool                   `protobuf:"varint,9,opt,name=has_final_time,json=hasFinalTime,proto3" json:"has_final_time,omitempty"`                             // The mutation follows the rules of release.FinalTimes.
 	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
+	LeaderTimeMs          int64                  `protobuf:"varint,41,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`                            // Only the leader sets it, and only with has_final_time. It replaces an earlier modified_ms.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -577,9 +582,23 @@ func (x *Mutation) GetTracksProvisionalTime() bool {
 	return false
 }
 
+func (x *Mutation) GetHasFinalTime() bool {
+	if x != nil {
+		return x.HasFinalTime
+	}
+	return false
+}
+
 func (x *Mutation) GetModifiedMs() int64 {
 	if x != nil {
 		return x.ModifiedMs
+	}
+	return 0
+}
+
+func (x *Mutation) GetLeaderTimeMs() int64 {
+	if x != nil {
+		return x.LeaderTimeMs
 	}
 	return 0
 }
@@ -1470,14 +1489,17 @@ func (x *ReadBatch) GetNeedsDigests() bool {
 }
 
 type Result struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Status        Status                   `protobuf:"varint,1,opt,name=status,proto3,enum=tristore.index.Status" json:"status,omitempty"`
-	Row           []byte                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"` // GET: the stored Object, or a delete marker with NOT_FOUND. LIST_OBJECTS: encoded summaries.
-	Released      []*clusterpb.ExtentBytes `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
-	Details       *Details                 `protobuf:"bytes,4,opt,name=details,proto3" json:"details,omitempty"`
-	Digest        uint64                   `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"` // If the request needs digests: that of the request and this result, without released and details.route.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState   `protogen:"open.v1"`
+	Status   Status                   `protobuf:"varint,1,opt,name=status,proto3,enum=tristore.index.Status" json:"status,omitempty"`
+	Row      []byte                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"` // GET: the stored Object, or a delete marker with NOT_FOUND. LIST_OBJECTS: encoded summaries.
+	Released []*clusterpb.ExtentBytes `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
+	Details  *Details                 `protobuf:"bytes,4,opt,name=details,proto3" json:"details,omitempty"`
+	// GET: the time floor in the view that has row. Writes of other keys raise it, so two current replicas can differ.
+	TimeFloorMs          int64  `protobuf:"varint,5,opt,name=time_floor_ms,json=timeFloorMs,proto3" json:"time_floor_ms,omitempty"`
+	ConfigurationVersion uint64 `protobuf:"varint,6,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // GET and mutations with an identity: that of the range's BucketConfiguration.
+	Digest               uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`                                                       // If the request needs digests: that of the request and this result, without released and details.route.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1538,6 +1560,20 @@ func (x *Result) GetDetails() *Details {
 	return nil
 }
 
+func (x *Result) GetTimeFloorMs() int64 {
+	if x != nil {
+		return x.TimeFloorMs
+	}
+	return 0
+}
+
+func (x *Result) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 func (x *Result) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
@@ -1558,8 +1594,8 @@ type Details struct {
 	Uploads                []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Keys                   []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                                                        // GET_EPOCH_FLOOR.
-	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the time floor raised the time of the object, and by CONFIRM_TIME.
-	HasProvisionalTime     bool                 `protobuf:"varint,71,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // The object needs CONFIRM_TIME.
+	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                           // Set if the leader or the time floor raised the time of the object, and by CONFIRM_TIME.
+	HasProvisionalTime     bool                 `protobuf:"varint,71,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // A gateway of release 0.4.0 must send CONFIRM_TIME.
 	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
 	Configuration          *BucketConfiguration `protobuf:"bytes,80,opt,name=configuration,proto3" json:"configuration,omitempty"`                                                            // See Read.includes_configuration.
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
@@ -1716,7 +1752,7 @@ type ListedVersion struct {
 	Key               string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // An object key.
 	Object            *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"` // Its summary and version fields.
 	IsLatest          bool                   `protobuf:"varint,3,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	NoncurrentSinceMs int64                  `protobuf:"varint,4,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // The first_modified_ms or modified_ms of the next newer version, in the same snapshot.
+	NoncurrentSinceMs int64                  `protobuf:"varint,4,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // That of object if it is set, or else the time of the next newer version.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2692,7 +2728,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb4\x06\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x92\a\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2703,9 +2739,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
 	"\tambiguous\x18\b \x01(\bR\tambiguous\x120\n" +
 	"\x14keeps_noncurrent_age\x18\x0f \x01(\bR\x12keepsNoncurrentAge\x126\n" +
-	"\x17tracks_provisional_time\x18\x0e \x01(\bR\x15tracksProvisionalTime\x12\x1f\n" +
+	"\x17tracks_provisional_time\x18\x0e \x01(\bR\x15tracksProvisionalTime\x12$\n" +
+	"\x0ehas_final_time\x18\t \x01(\bR\fhasFinalTime\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
-	"modifiedMs\"\xa6\x03\n" +
+	"modifiedMs\x12$\n" +
+	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\"\xb8\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2729,7 +2767,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x16DECIDE_BUCKET_DELETION\x10#\x12\x1a\n" +
 	"\x16FINISH_BUCKET_DELETION\x10$\x12\x10\n" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
-	"\x10CONFIGURE_BUCKET\x100\x12\t\n" +
+	"\x10CONFIGURE_BUCKET\x100\x12\x10\n" +
+	"\fADVANCE_TIME\x101\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
 	"\x04MOVE\x10'\"\xf3\b\n" +
 	"\tArguments\x12\x1b\n" +
@@ -2842,12 +2881,14 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\x12'\n" +
 	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\x12-\n" +
 	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\x12#\n" +
-	"\rneeds_digests\x18\x14 \x01(\bR\fneedsDigests\"\xd0\x01\n" +
+	"\rneeds_digests\x18\x14 \x01(\bR\fneedsDigests\"\xa9\x02\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\x16\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\"\n" +
+	"\rtime_floor_ms\x18\x05 \x01(\x03R\vtimeFloorMs\x123\n" +
+	"\x15configuration_version\x18\x06 \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\x9f\x06\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +

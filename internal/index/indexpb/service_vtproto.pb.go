@@ -35,7 +35,9 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Ambiguous = m.Ambiguous
 	r.KeepsNoncurrentAge = m.KeepsNoncurrentAge
 	r.TracksProvisionalTime = m.TracksProvisionalTime
+	r.HasFinalTime = m.HasFinalTime
 	r.ModifiedMs = m.ModifiedMs
+	r.LeaderTimeMs = m.LeaderTimeMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +405,8 @@ func (m *Result) CloneVT() *Result {
 	r := new(Result)
 	r.Status = m.Status
 	r.Details = m.Details.CloneVT()
+	r.TimeFloorMs = m.TimeFloorMs
+	r.ConfigurationVersion = m.ConfigurationVersion
 	r.Digest = m.Digest
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -907,6 +911,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.Ambiguous != that.Ambiguous {
 		return false
 	}
+	if this.HasFinalTime != that.HasFinalTime {
+		return false
+	}
 	if this.TracksProvisionalTime != that.TracksProvisionalTime {
 		return false
 	}
@@ -914,6 +921,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.ModifiedMs != that.ModifiedMs {
+		return false
+	}
+	if this.LeaderTimeMs != that.LeaderTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1442,6 +1452,12 @@ func (this *Result) EqualVT(that *Result) bool {
 		}
 	}
 	if !this.Details.EqualVT(that.Details) {
+		return false
+	}
+	if this.TimeFloorMs != that.TimeFloorMs {
+		return false
+	}
+	if this.ConfigurationVersion != that.ConfigurationVersion {
 		return false
 	}
 	if this.Digest != that.Digest {
@@ -2177,6 +2193,13 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ModifiedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedMs))
 		i--
@@ -2203,6 +2226,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.HasFinalTime {
+		i--
+		if m.HasFinalTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Ambiguous {
 		i--
@@ -3246,6 +3279,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
 		i--
 		dAtA[i] = 0x79
+	}
+	if m.ConfigurationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TimeFloorMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloorMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Details != nil {
 		size, err := m.Details.MarshalToSizedBufferVT(dAtA[:i])
@@ -4490,6 +4533,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Ambiguous {
 		n += 2
 	}
+	if m.HasFinalTime {
+		n += 2
+	}
 	if m.TracksProvisionalTime {
 		n += 2
 	}
@@ -4498,6 +4544,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.ModifiedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedMs))
+	}
+	if m.LeaderTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4895,6 +4944,12 @@ func (m *Result) SizeVT() (n int) {
 	if m.Details != nil {
 		l = m.Details.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeFloorMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloorMs))
+	}
+	if m.ConfigurationVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
 	}
 	if m.Digest != 0 {
 		n += 9
@@ -5587,6 +5642,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ambiguous = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFinalTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFinalTime = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TracksProvisionalTime", wireType)
@@ -5642,6 +5717,25 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTimeMs", wireType)
+			}
+			m.LeaderTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8039,6 +8133,44 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloorMs", wireType)
+			}
+			m.TimeFloorMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloorMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationVersion", wireType)
+			}
+			m.ConfigurationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)

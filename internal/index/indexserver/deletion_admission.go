@@ -34,7 +34,7 @@ func (s *Server) computeDeletionLimit() int64 {
 	return int64(max(s.config.Observer.BufferCapacity()/bufferShareDivisor, 1))
 }
 
-// refuseUndatedDeletions answers OVERLOADED to the deletions of a leader without the cluster time, and returns the shares
+// refuseUndatedDeletions answers OVERLOADED to the deletions and restorations of a leader without the cluster time, and returns the shares
 // of the other mutations. The change log dates a deletion by its leader's time, and undelete selects by that date.
 func (s *Server) refuseUndatedDeletions(mutations []*indexpb.Mutation, shares []*rangeShare, response *indexpb.Response) []*rangeShare {
 	if s.config.IsTimeKnown == nil || s.config.IsTimeKnown() {
@@ -42,7 +42,7 @@ func (s *Server) refuseUndatedDeletions(mutations []*indexpb.Mutation, shares []
 	}
 	for _, share := range shares {
 		share.indexes = slices.DeleteFunc(share.indexes, func(i int) bool {
-			isRefused := isDeletion(mutations[i].Kind)
+			isRefused := isDeletion(mutations[i].Kind) || restoresVersion(mutations[i].Kind)
 			if isRefused {
 				response.Results[i].Status = indexpb.Status_OVERLOADED
 			}

@@ -4,41 +4,51 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/index/rangestate"
 )
 
-// raiseModificationTimes gives the cluster time to each object whose gateway read it in an earlier second, and returns
-// the indexes of those mutations. A delayed write would otherwise keep the Last-Modified of the object that it replaces.
-// It also raises a confirmation beyond a time floor whose second has ended by this node's monotonic clock.
-func (s *Server) raiseModificationTimes(rangeID uint64, mutations []*indexpb.Mutation) (raisedIndexes []int) {
-	var nowMs int64
-	if s.config.IsTimeKnown != nil && s.config.IsTimeKnown() {
-		nowMs = s.config.Now().UnixMilli()
-	}
-	for i, mutation := range mutations {
-		minMs := nowMs
-		if mutation.Kind == indexpb.Mutation_CONFIRM_TIME {
-			minMs = max(minMs, rangestate.ComputeMinConfirmationMs(s.host.GetStateMachine(rangeID), max(nowMs, mutation.ModifiedMs), mutation.Epoch))
-		}
-		if mutation.ModifiedMs == 0 || mutation.ModifiedMs >= time.UnixMilli(minMs).Truncate(time.Second).UnixMilli() {
-			continue
-		}
-		var object indexpb.Object
-		if indexpb.DecodeRow(mutation.Row, &object) == nil {
-			mutation = mutation.CloneVT() // See encodeCommand.
-			mutations[i] = mutation
-			object.ModifiedMs = minMs
-			mutation.ModifiedMs = object.ModifiedMs
-			mutation.Row = indexpb.EncodeRow(&object)
-			raisedIndexes = append(raisedIndexes, i)
-		}
-	}
-	return raisedIndexes
+// restoresVersion reports whether a mutation of that kind can make an older version current. It has no time of its own.
+func restoresVersion(kind indexpb.Mutation_Kind) bool {
+	return kind == indexpb.Mutation_DELETE_VERSION || kind == indexpb.Mutation_RESTORE_VERSION
 }
 
-// reportRaisedTime adds the time of mutation to its result, unless the time floor has raised it further, or the
+// addLeaderTime gives the cluster time to each object whose gateway read it in an earlier second, and to each mutation
+// that can restore a version. It returns the indexes of the mutations whose rows it has rewritten, which precede release.FinalTimes.
+func (s *Server) addLeaderTime(mutations []*indexpb.Mutation) (rewrittenIndexes []int) {
+	if s.config.IsTimeKnown == nil || !s.config.IsTimeKnown() {
+		return nil
+	}
+	now := s.config.Now()
+	secondMs := now.Truncate(time.Second).UnixMilli()
+	for i, mutation := range mutations {
+		isDelayed := mutation.Kind.HasIdentity() && mutation.ModifiedMs != 0 && mutation.ModifiedMs < secondMs
+		if !isDelayed && (!mutation.HasFinalTime || !restoresVersion(mutation.Kind)) {
+			continue
+		}
+		mutations[i] = mutation.CloneVT() // See encodeCommand.
+		if mutation.HasFinalTime {
+			mutations[i].LeaderTimeMs = now.UnixMilli()
+		} else if rewriteTime(mutations[i], now.UnixMilli()) {
+			rewrittenIndexes = append(rewrittenIndexes, i)
+		}
+	}
+	return rewrittenIndexes
+}
+
+// rewriteTime replaces the time of mutation and of its object, and reports whether it has an object.
+func rewriteTime(mutation *indexpb.Mutation, timeMs int64) bool {
+	var object indexpb.Object
+	if indexpb.DecodeRow(mutation.Row, &object) != nil {
+		return false
+	}
+	object.ModifiedMs = timeMs
+	mutation.ModifiedMs = timeMs
+	mutation.Row = indexpb.EncodeRow(&object)
+	return true
+}
+
+// reportRewrittenTime adds the time of mutation to its result, unless the time floor has raised it further, or the
 // result may be that of an earlier attempt.
-func reportRaisedTime(mutation *indexpb.Mutation, result *indexpb.Result) {
+func reportRewrittenTime(mutation *indexpb.Mutation, result *indexpb.Result) {
 	if result.Details == nil && !mutation.Ambiguous {
 		result.Details = &indexpb.Details{ModifiedMs: mutation.ModifiedMs}
 	}

@@ -125,7 +125,7 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 			mutations[j] = &indexpb.Mutation{Kind: mutation.Kind, Key: share.descriptor.StartKey, Epoch: mutation.Epoch}
 		}
 	}
-	raisedIndexes := s.raiseModificationTimes(active.id, mutations)
+	rewrittenIndexes := s.addLeaderTime(mutations)
 	command := encodeCommand(request, admitted, mutations)
 	active.writtenBytes.Add(uint64(len(command)))
 	s.host.ProposeAsync(active.id, command, func(result any, err error) {
@@ -136,8 +136,8 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 			err = replication.ErrOutcomeUnknown // The other replicas may have an intact copy.
 		}
 		if err == nil {
-			for _, j := range raisedIndexes {
-				reportRaisedTime(mutations[j], &results[j])
+			for _, j := range rewrittenIndexes {
+				reportRewrittenTime(mutations[j], &results[j])
 			}
 		}
 		done <- commandOutcome{admitted, results, err}

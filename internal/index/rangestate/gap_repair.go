@@ -120,7 +120,7 @@ func (r *versionRepair) finishKey() error {
 			r.setHistoryRow(r.nullVersion)
 		}
 	}
-	return r.promoteNewestVersion()
+	return r.promoteNewestVersion(nil)
 }
 
 func deleteLookupIfStale(batch Batch, rowKey, row []byte) error {

@@ -120,7 +120,7 @@ func buildExpectedRows(recovered *testReplica, keys [][]byte) map[string]string 
 				writer.setHistoryRow(version)
 			}
 		}
-		expected.requireNoError(writer.promoteNewestVersion())
+		expected.requireNoError(writer.promoteNewestVersion(nil))
 	}
 	return expected.readAllRows()
 }

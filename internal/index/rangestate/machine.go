@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -30,9 +29,6 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
-	// observedFloor and hasConfirmed are the only fields that other goroutines use.
-	observedFloor atomic.Pointer[floorObservation]
-	hasConfirmed  atomic.Bool
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte
@@ -49,7 +45,6 @@ func Load(view View) (*Machine, error) {
 	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
 		return nil, err
 	}
-	m.publishTimeFloor()
 	if err := m.versions.load(view); err != nil {
 		return nil, err
 	}
@@ -114,6 +109,7 @@ type change struct {
 	batch    Batch
 	mutation *indexpb.Mutation
 	result   *indexpb.Result
+	timeMs   int64 // Set by assignTime, unless the mutation has no time.
 }
 
 func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error) {
@@ -127,6 +123,10 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	if mutation.Kind == indexpb.Mutation_RECORD_SPLIT {
 		return c.recordSplit()
 	}
+	if mutation.Kind == indexpb.Mutation_ADVANCE_TIME {
+		c.raiseTimeFloor(mutation.ModifiedMs)
+		return indexpb.Status_OK, nil
+	}
 	if len(mutation.Key) < indexkey.BucketIDSize {
 		return indexpb.Status_INVALID, nil
 	}
@@ -136,7 +136,11 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	if !mutation.Kind.HasIdentity() {
 		return c.changeBucketMarker()
 	}
+	c.result.ConfigurationVersion = c.getConfiguration().GetVersion()
 	if status, found := findResult(writer, mutation.Sequence); found {
+		if raisedMs := findRaisedTime(writer, mutation.Sequence); raisedMs != 0 {
+			c.result.Details = &indexpb.Details{ModifiedMs: raisedMs}
+		}
 		return status, nil
 	}
 	if mutation.Sequence < writer.Watermark {
@@ -150,6 +154,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	}
 	status, err := c.changeRows()
 	c.machine.results.recordResult(writer, mutation, status)
+	if mutation.HasFinalTime && c.isObjectTimeRaised() {
+		c.machine.results.recordRaisedTime(writer, mutation.Sequence, c.timeMs)
+	}
 	return status, err
 }
 
@@ -157,7 +164,7 @@ func (c *change) changeRows() (indexpb.Status, error) {
 	if status, err := c.checkVersioningConditions(); status != indexpb.Status_OK || err != nil {
 		return status, err
 	}
-	if status := c.applyTimeFloor(); status != indexpb.Status_OK {
+	if status := c.assignTime(); status != indexpb.Status_OK {
 		return status, nil
 	}
 	if status, err := c.markProvisionalTime(); status != indexpb.Status_OK || err != nil {

@@ -4,55 +4,67 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
 // maxTimeFloorLead is the distance below the time floor from which a mutation's time can be a
 // correction of the cluster time.
 const maxTimeFloorLead = time.Minute
 
-// minAdvanceInterval exceeds a second, so that the cluster time catches up with the floor of a key that is overwritten continuously.
-const minAdvanceInterval = 1100 * time.Millisecond
+func truncateToSecond(timeMs int64) int64 {
+	return time.UnixMilli(timeMs).Truncate(time.Second).UnixMilli()
+}
 
-// applyTimeFloor keeps Last-Modified, which has whole seconds, from decreasing in commit order.
+// assignTime gives the mutation its final time, which is that of its gateway or its leader, and at least the time floor.
 //
-// Gateways read the cluster time before they commit, so a delayed commit can carry an older time
-// than the object that it replaces. The range keeps the latest second of all its objects, and
-// raises an older time to it. One floor for all keys also covers a key that was deleted and created
-// again.
-//
-// If the clocks of two sites were ahead, the floor must fall after their correction. A mutation
-// lowers it if its time is far older although its epoch is newer than that of every earlier object
-// write, which a commit that was merely delayed does not have.
-func (c *change) applyTimeFloor() indexpb.Status {
-	mutation, floor := c.mutation, &c.machine.timeFloor
-	if mutation.ModifiedMs == 0 {
+// Gateways read the cluster time before they commit, so a delayed commit can carry an older time than the object that it
+// replaces. The time floor is the latest second of all writes of the range, and one floor for all keys also covers a key that
+// was deleted and created again. Once the floor has passed the second of an object, that second is closed: no later write gets it (I20).
+func (c *change) assignTime() indexpb.Status {
+	mutation := c.mutation
+	proposedMs := max(mutation.ModifiedMs, mutation.LeaderTimeMs)
+	if proposedMs == 0 {
 		return indexpb.Status_OK
 	}
-	secondMs := time.UnixMilli(mutation.ModifiedMs).Truncate(time.Second).UnixMilli()
-	floorMs := max(floor.TimeMs, secondMs)
-	if isCorrection(floor.TimeMs, floor.Epoch, secondMs, mutation.Epoch) {
-		floorMs = secondMs
-	}
-	if floorMs != floor.TimeMs || mutation.Epoch > floor.Epoch {
-		if floorMs != floor.TimeMs {
-			floor.TimeMs, floor.HasDeletion = floorMs, false
-		}
-		floor.Epoch = max(floor.Epoch, mutation.Epoch)
-		c.machine.publishTimeFloor()
-		c.saveTimeFloor()
-	}
-	if mutation.ModifiedMs >= floorMs {
+	c.raiseTimeFloor(proposedMs)
+	c.timeMs = max(proposedMs, c.machine.timeFloor.TimeMs)
+	if !c.isObjectTimeRaised() {
 		return indexpb.Status_OK
 	}
 	var object indexpb.Object
 	if indexpb.DecodeRow(mutation.Row, &object) != nil {
 		return indexpb.Status_INVALID
 	}
-	object.ModifiedMs = floorMs
+	object.ModifiedMs = c.timeMs
 	mutation.Row = indexpb.EncodeRow(&object)
-	c.result.Details = &indexpb.Details{ModifiedMs: floorMs}
+	c.result.Details = &indexpb.Details{ModifiedMs: c.timeMs}
 	return indexpb.Status_OK
+}
+
+// isObjectTimeRaised reports whether assignTime has replaced the time of the mutation's object.
+func (c *change) isObjectTimeRaised() bool {
+	return c.mutation.ModifiedMs != 0 && c.timeMs > c.mutation.ModifiedMs
+}
+
+// raiseTimeFloor raises the floor to the second of timeMs.
+//
+// If the clocks of two sites were ahead, the floor must fall after their correction. A mutation
+// lowers it if its time is far older although its epoch is newer than that of every earlier object
+// write, which a commit that was merely delayed does not have.
+func (c *change) raiseTimeFloor(timeMs int64) {
+	floor, epoch := &c.machine.timeFloor, c.mutation.Epoch
+	secondMs := truncateToSecond(timeMs)
+	floorMs := max(floor.TimeMs, secondMs)
+	if isCorrection(floor.TimeMs, floor.Epoch, secondMs, epoch) {
+		floorMs = secondMs
+	}
+	if floorMs == floor.TimeMs && epoch <= floor.Epoch {
+		return
+	}
+	if floorMs != floor.TimeMs {
+		floor.TimeMs, floor.HasDeletion = floorMs, false
+	}
+	floor.Epoch = max(floor.Epoch, epoch)
+	c.saveTimeFloor()
 }
 
 // isCorrection reports whether a mutation of that second and epoch lowers the floor.
@@ -60,51 +72,15 @@ func isCorrection(floorMs int64, floorEpoch uint64, secondMs int64, epoch uint64
 	return epoch > floorEpoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds()
 }
 
-// floorObservation is a time floor, and the monotonic time since which this replica has had its second. No row depends on it.
-type floorObservation struct {
-	timeMs int64
-	epoch  uint64
-	since  time.Time
-	// isLoaded means that the floor precedes a start or a snapshot, and so can be older than since.
-	isLoaded bool
-}
-
-func (m *Machine) publishTimeFloor() {
-	previous := m.observedFloor.Load()
-	next := &floorObservation{m.timeFloor.TimeMs, m.timeFloor.Epoch, time.Now(), previous == nil}
-	if previous != nil && previous.timeMs == next.timeMs {
-		next.since, next.isLoaded = previous.since, previous.isLoaded
-	}
-	m.observedFloor.Store(next)
-}
-
-// InheritFrom implements replication.SplitInheritor. A split changes neither the time floor nor its age.
-func (h hostedMachine) InheritFrom(parent replication.StateMachine) {
-	if hosted, isHosted := parent.(hostedMachine); isHosted && hosted.machine != nil {
-		h.machine.observedFloor.Store(hosted.machine.observedFloor.Load())
-		h.machine.hasConfirmed.Store(hosted.machine.hasConfirmed.Load())
-	}
-}
-
-// ComputeMinConfirmationMs returns the second after the time floor of stateMachine if that floor has lasted minAdvanceInterval,
-// or is of unknown age. It returns zero otherwise, and if a confirmation with timeMs and epoch lowers the floor.
-// A floor that is ahead of the cluster time would give one date to all overwrites until the time caught up.
-// It may run concurrently with Apply.
-func ComputeMinConfirmationMs(stateMachine replication.StateMachine, timeMs int64, epoch uint64) int64 {
-	hosted, isHosted := stateMachine.(hostedMachine)
-	if !isHosted || hosted.machine == nil {
-		return 0
-	}
-	floor := hosted.machine.observedFloor.Load()
-	// Before its first confirmation, this replica may have replayed the floor, or received it late.
-	isFirst := !hosted.machine.hasConfirmed.Swap(true)
-	isDue := time.Since(floor.since) >= minAdvanceInterval || floor.isLoaded || isFirst && floor.timeMs > timeMs
-	if !isDue || isCorrection(floor.timeMs, floor.epoch, time.UnixMilli(timeMs).Truncate(time.Second).UnixMilli(), epoch) {
-		return 0
-	}
-	return floor.timeMs + time.Second.Milliseconds()
-}
-
 func (c *change) saveTimeFloor() {
 	c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(&c.machine.timeFloor))
+}
+
+// markRestored records that version replaces a state of its key that clients may have read with a later date.
+// isAmbiguous means that such a state may also have had the date of version.
+func (c *change) markRestored(version *indexpb.Object, isAmbiguous bool) {
+	if c.mutation.HasFinalTime {
+		version.RestoredMs = max(c.timeMs, c.machine.timeFloor.TimeMs)
+		version.HasAmbiguousTime = version.HasAmbiguousTime || isAmbiguous
+	}
 }

@@ -18,7 +18,7 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 	}
 	rowKey := c.makeObjectKey()
 	isPut := c.mutation.Kind == indexpb.Mutation_PUT
-	if needsPrevious := c.mutation.Arguments != nil || !isPut; needsPrevious || c.batch.IsProposer() {
+	if needsPrevious := hasConditions(c.mutation.Arguments) || !isPut; needsPrevious || c.batch.IsProposer() {
 		// For a PUT without conditions, the previous row serves only the hint of released bytes.
 		get := c.batch.PeekCommitted
 		if needsPrevious {
@@ -39,6 +39,11 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 	}
 	c.setObjectRow(c.mutation.Row)
 	return indexpb.Status_OK, nil
+}
+
+// hasConditions reports whether the result of checkConditions depends on the current object.
+func hasConditions(arguments *indexpb.Arguments) bool {
+	return arguments.GetIfAbsent() || arguments.GetIfMatch() != nil || arguments.GetIfVersion() != nil
 }
 
 func checkConditions(arguments *indexpb.Arguments, current *indexpb.Object) indexpb.Status {

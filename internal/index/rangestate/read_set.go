@@ -45,7 +45,8 @@ func (s *ReadSet) Union(others []replication.ReadSet) replication.ReadSet {
 }
 
 // IsAffectedBy reports whether the encoded command can change a result. A mutation with an identity
-// changes only the rows of its key. Any other mutation, or one that cannot be decoded, affects every read.
+// changes only the rows of its key. ADVANCE_TIME changes none, and a time floor that is too low is safe.
+// Any other mutation, or one that cannot be decoded, affects every read.
 func (s *ReadSet) IsAffectedBy(encoded []byte) bool {
 	command, err := parseCommand(encoded)
 	if err != nil {
@@ -53,8 +54,8 @@ func (s *ReadSet) IsAffectedBy(encoded []byte) bool {
 	}
 	for remainder := command.remainder; len(remainder) > 0; {
 		mutation, size := protowire.ConsumeBytes(remainder)
-		key, hasIdentity := findIdentifiedKey(mutation)
-		if !hasIdentity || s.containsKey(key) {
+		kind, key, found := findKindAndKey(mutation)
+		if !found || kind != indexpb.Mutation_ADVANCE_TIME && (!kind.HasIdentity() || s.containsKey(key)) {
 			return true
 		}
 		remainder = remainder[size:]
@@ -67,22 +68,22 @@ func (s *ReadSet) containsKey(key []byte) bool {
 	return found || slices.ContainsFunc(s.spans, func(span indexkey.Span) bool { return span.Contains(key) })
 }
 
-// findIdentifiedKey returns the key of an encoded mutation with an identity, without decoding its row.
+// findKindAndKey returns the first two fields of an encoded mutation, without decoding its row.
 // EncodeCommand writes the fields in ascending order.
-func findIdentifiedKey(encoded []byte) (key []byte, found bool) {
+func findKindAndKey(encoded []byte) (kind indexpb.Mutation_Kind, key []byte, found bool) {
 	number, _, tagSize := protowire.ConsumeTag(encoded)
 	if number != mutationKindField {
-		return nil, false
+		return 0, nil, false
 	}
-	kind, kindSize := protowire.ConsumeVarint(encoded[tagSize:])
-	if kindSize < 0 || !indexpb.Mutation_Kind(kind).HasIdentity() {
-		return nil, false
+	kindNumber, kindSize := protowire.ConsumeVarint(encoded[tagSize:])
+	if kindSize < 0 {
+		return 0, nil, false
 	}
 	encoded = encoded[tagSize+kindSize:]
 	number, _, tagSize = protowire.ConsumeTag(encoded)
 	if number != mutationKeyField {
-		return nil, false
+		return 0, nil, false
 	}
 	key, keySize := protowire.ConsumeBytes(encoded[tagSize:])
-	return key, keySize > 0
+	return indexpb.Mutation_Kind(kindNumber), key, keySize > 0
 }

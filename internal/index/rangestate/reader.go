@@ -18,10 +18,15 @@ type Reader struct {
 	// The last bucket that was found not to be deleted.
 	liveBucketID  uint64
 	hasLiveBucket bool
+	// The group-local rows that GET has loaded.
+	timeFloor      *indexpb.TimeFloor
+	configurations map[uint64]*indexpb.BucketConfiguration
 }
 
 // NewReader returns a reader whose results remain valid after view is closed.
-func NewReader(view View) *Reader { return &Reader{view: view} }
+func NewReader(view View) *Reader {
+	return &Reader{view: view, configurations: map[uint64]*indexpb.BucketConfiguration{}}
+}
 
 // Read fills in result. An error is a failure of the store.
 func (r *Reader) Read(read *indexpb.Read, result *indexpb.Result) (err error) {
@@ -34,11 +39,8 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	if !GetSpan(descriptor).Contains(read.Key) {
 		return indexpb.Status_WRONG_OWNER, nil
 	}
-	if read.Kind == indexpb.Read_GET && read.Selector != nil {
-		return r.readVersion(read, result)
-	}
 	if read.Kind == indexpb.Read_GET {
-		return r.readObject(read.Key, result)
+		return r.readKey(read, result)
 	}
 	result.Details = &indexpb.Details{NextKey: descriptor.EndKey}
 	switch read.Kind {
@@ -74,6 +76,46 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	}
 }
 
+// readKey serves a GET. A result with a row also has the time floor and the configuration version of the view.
+func (r *Reader) readKey(read *indexpb.Read, result *indexpb.Result) (status indexpb.Status, err error) {
+	if read.Selector != nil {
+		status, err = r.readVersion(read, result)
+	} else {
+		status, err = r.readObject(read.Key, result)
+	}
+	if len(result.Row) == 0 || err != nil {
+		return status, err
+	}
+	if r.timeFloor == nil {
+		floor := new(indexpb.TimeFloor)
+		if _, err := loadRow(r.view.GetLocal, []byte{localTimeFloor}, floor); err != nil {
+			return 0, err
+		}
+		r.timeFloor = floor
+	}
+	result.TimeFloorMs = r.timeFloor.TimeMs
+	configuration, err := r.loadConfiguration(indexkey.BucketID(read.Key))
+	result.ConfigurationVersion = configuration.GetVersion()
+	return status, err
+}
+
+// loadConfiguration returns nil if the range has no configuration of the bucket.
+func (r *Reader) loadConfiguration(bucketID uint64) (*indexpb.BucketConfiguration, error) {
+	if configuration, isLoaded := r.configurations[bucketID]; isLoaded {
+		return configuration, nil
+	}
+	configuration := new(indexpb.BucketConfiguration)
+	found, err := loadRow(r.view.GetLocal, makeConfigurationKey(bucketID), configuration)
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		configuration = nil
+	}
+	r.configurations[bucketID] = configuration
+	return configuration, nil
+}
+
 // readObject looks at the bucket's marker only if key has no object, because a deleted bucket has none (I12).
 func (r *Reader) readObject(key []byte, result *indexpb.Result) (indexpb.Status, error) {
 	r.rowKey = appendObjectKey(r.rowKey[:0], key)
@@ -85,7 +127,7 @@ func (r *Reader) readObject(key []byte, result *indexpb.Result) (indexpb.Status,
 	if status, err := r.checkBucket(key); status != indexpb.Status_OK || err != nil {
 		return status, err
 	}
-	if _, isConfigured, err := r.view.GetLocal(makeConfigurationKey(indexkey.BucketID(key))); !isConfigured {
+	if configuration, err := r.loadConfiguration(indexkey.BucketID(key)); configuration == nil {
 		return indexpb.Status_NOT_FOUND, err
 	}
 	markers, err := loadNewestHistory(r.view, key, 1)

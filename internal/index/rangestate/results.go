@@ -58,6 +58,7 @@ func (t *resultTable) replay(record *indexpb.ResultRecord) {
 		for i, sequence := range change.Sequences {
 			t.insertResult(writer, sequence, change.Statuses[i])
 		}
+		writer.RaisedTimes = append(writer.RaisedTimes, change.RaisedTimes...)
 	}
 }
 
@@ -71,6 +72,7 @@ func (t *resultTable) advanceWatermark(writerID, watermark uint64) *indexpb.Writ
 	if watermark > writer.Watermark {
 		droppedCount, _ := slices.BinarySearch(writer.Sequences, watermark)
 		writer.Watermark, writer.Sequences, writer.Statuses = watermark, writer.Sequences[droppedCount:], writer.Statuses[droppedCount:]
+		writer.RaisedTimes = slices.DeleteFunc(writer.RaisedTimes, func(raised *indexpb.RaisedTime) bool { return raised.Sequence < watermark })
 		t.resultCount -= droppedCount
 	}
 	return writer
@@ -97,6 +99,7 @@ func (t *resultTable) beginCommand(batch Batch, writerID, watermark uint64) *ind
 	change := t.changes.Writers[count]
 	change.WriterId, change.Watermark, change.MaxEpoch = writerID, watermark, 0
 	change.Sequences, change.Statuses = change.Sequences[:0], change.Statuses[:0]
+	change.RaisedTimes = change.RaisedTimes[:0]
 	return t.advanceWatermark(writerID, watermark)
 }
 
@@ -114,6 +117,24 @@ func (t *resultTable) recordResult(writer *indexpb.WriterResults, mutation *inde
 	change := t.changes.Writers[len(t.changes.Writers)-1]
 	change.Sequences, change.Statuses = append(change.Sequences, mutation.Sequence), append(change.Statuses, byte(status))
 	change.MaxEpoch = writer.MaxEpoch
+}
+
+// findRaisedTime returns zero unless recordRaisedTime was called for sequence.
+func findRaisedTime(writer *indexpb.WriterResults, sequence uint64) int64 {
+	for _, raised := range writer.RaisedTimes {
+		if raised.Sequence == sequence {
+			return raised.ModifiedMs
+		}
+	}
+	return 0
+}
+
+// recordRaisedTime follows recordResult, so that a repeated attempt reports the stored time of its object.
+func (t *resultTable) recordRaisedTime(writer *indexpb.WriterResults, sequence uint64, modifiedMs int64) {
+	raised := &indexpb.RaisedTime{Sequence: sequence, ModifiedMs: modifiedMs}
+	writer.RaisedTimes = append(writer.RaisedTimes, raised)
+	change := t.changes.Writers[len(t.changes.Writers)-1]
+	change.RaisedTimes = append(change.RaisedTimes, raised)
 }
 
 // saveChanges writes the one row that makes the changes of a log entry durable.

@@ -41,17 +41,20 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	if err != nil {
 		return 0, err
 	}
+	// No row shows which versions of its second the key has had since the deletion.
+	c.markRestored(version, true)
 	if current != nil && current.VersionNumber <= version.VersionNumber {
 		if current.VersionNumber == version.VersionNumber || version.IsDeleteMarker || c.mutation.Arguments.GetIfAbsent() {
 			return indexpb.Status_CONDITION_FAILED, nil
 		}
-		c.setHistoryRow(current)
-		c.setObjectRow(c.mutation.Row)
+		c.supersedeVersion(current)
+		version.NoncurrentSinceMs = 0
+		c.setObjectRow(indexpb.EncodeRow(version))
 	} else {
 		c.setHistoryRow(version)
 	}
 	state := &c.machine.versions
 	state.lastNumber.Number = max(state.lastNumber.Number, version.VersionNumber)
 	state.isNumberChanged = true
-	return indexpb.Status_OK, c.promoteNewestVersion()
+	return indexpb.Status_OK, c.promoteNewestVersion(nil)
 }

@@ -112,7 +112,7 @@ func (c *change) putVersion() (indexpb.Status, error) {
 func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.Object) (indexpb.Status, error) {
 	status := indexpb.Status_CREATED_VERSION
 	if previous != nil {
-		c.setHistoryRow(previous)
+		c.supersedeVersion(previous)
 	}
 	// An overwrite does not delete the object row first, because undelete would take that for a deletion.
 	if previous != nil && isDeleteMarker {
@@ -167,13 +167,14 @@ func (c *change) deleteVersion() (indexpb.Status, error) {
 		c.deleteVersionRow(c.makeObjectKey(), version)
 	}
 	if version.IsDeleteMarker {
-		return indexpb.Status_DELETED_MARKER, c.promoteNewestVersion()
+		return indexpb.Status_DELETED_MARKER, c.promoteNewestVersion(version)
 	}
-	return indexpb.Status_OK, c.promoteNewestVersion()
+	return indexpb.Status_OK, c.promoteNewestVersion(version)
 }
 
 // promoteNewestVersion moves an object that has become current from the history to the object row.
-func (c *change) promoteNewestVersion() error {
+// removed is the version whose deletion may have caused that, or nil.
+func (c *change) promoteNewestVersion(removed *indexpb.Object) error {
 	if _, found, err := c.batch.Get(c.makeObjectKey()); found || err != nil {
 		return err
 	}
@@ -181,10 +182,13 @@ func (c *change) promoteNewestVersion() error {
 	if len(newest) == 0 || newest[0].IsDeleteMarker {
 		return err
 	}
-	c.deleteHistoryRow(newest[0])
+	version := newest[0]
+	c.deleteHistoryRow(version)
 	// An expiry that examined the version before its restoration must fail, even if it becomes noncurrent again.
-	newest[0].MetadataVersionId++
-	c.setObjectRow(indexpb.EncodeRow(newest[0]))
+	version.MetadataVersionId++
+	c.markRestored(version, truncateToSecond(computeNoncurrentSince(version, removed)) <= version.ModifiedMs)
+	version.NoncurrentSinceMs = 0
+	c.setObjectRow(indexpb.EncodeRow(version))
 	return err
 }
 

@@ -2,12 +2,11 @@ package rangestate
 
 import "github.com/tristore/tristore/internal/index/indexpb"
 
-// An object's time is chosen before its commit, which can stall while reads still return its predecessor. If both have the
-// same second, clients would then take one for the other. Such a time is therefore provisional: no date condition matches it,
-// until a second commit has shown that the first took place within that second, or has moved the time to the next.
+// This file applies the mutations of release 0.4.0, in old logs and while its gateways run. That release marked the time
+// of an overwrite as provisional, until CONFIRM_TIME had shown that it was committed within its second, or had moved it to the next.
 
 // markProvisionalTime sets has_provisional_time in the mutation's object, if the key may have had another object of its second.
-// It follows applyTimeFloor, so that second is the floor's.
+// It follows assignTime, so that second is the floor's.
 func (c *change) markProvisionalTime() (indexpb.Status, error) {
 	mutation := c.mutation
 	writesObject := mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_COMPLETE_UPLOAD || mutation.Kind == indexpb.Mutation_REPLACE_METADATA
@@ -41,7 +40,7 @@ func (c *change) recordDeletedTime(deleted *indexpb.Object) {
 	}
 }
 
-// confirmTime makes the time of the key's object final and reports it, if that is the mutation's version. It follows applyTimeFloor
+// confirmTime makes the time of the key's object final and reports it, if that is the mutation's version. It follows assignTime
 // with a time from after the object's commit.
 func (c *change) confirmTime() (indexpb.Status, error) {
 	var confirmed indexpb.Object
@@ -61,9 +60,9 @@ func (c *change) confirmTime() (indexpb.Status, error) {
 }
 
 // finalizeTime moves a provisional time to the next second, unless the floor is still in its own. That suffices however late
-// the object was committed: no predecessor has that second.
+// the object was committed: no predecessor has that second. From release.FinalTimes on, a stored time never moves.
 func (c *change) finalizeTime(object *indexpb.Object) {
-	if object.HasProvisionalTime && !c.isInFloorSecond(object) {
+	if object.HasProvisionalTime && !c.mutation.HasFinalTime && !c.isInFloorSecond(object) {
 		object.ModifiedMs = (object.ModifiedMs/1000 + 1) * 1000
 	}
 	object.HasProvisionalTime = false

@@ -1,0 +1,39 @@
+package s3
+
+import (
+	"context"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/object"
+)
+
+const (
+	// An object request waits for control for at most configurationTimeout, and none does for
+	// configurationBackoff after a failure.
+	configurationTimeout = time.Second
+	configurationBackoff = 5 * time.Second
+)
+
+// findConfiguredBucket returns the request's bucket with every change of its configuration that was acknowledged before
+// the request, or nil if control cannot supply that. The ranges have such a change, so info shows whether the cached map lacks it.
+func (r *request) findConfiguredBucket(info *object.Info) *clusterpb.Bucket {
+	if r.bucket.ConfigurationVersion >= info.ConfigurationVersion {
+		return r.bucket
+	}
+	if bucket := r.source.Map().Buckets[r.bucket.Id]; bucket.GetConfigurationVersion() >= info.ConfigurationVersion {
+		return bucket
+	}
+	if failureTime := r.lastConfigurationFailure.Load(); failureTime != nil && time.Since(*failureTime) < configurationBackoff {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), configurationTimeout)
+	defer cancel()
+	if clusterMap, err := r.source.RefreshMap(ctx); err == nil {
+		if bucket := clusterMap.Buckets[r.bucket.Id]; bucket.GetConfigurationVersion() >= info.ConfigurationVersion {
+			return bucket
+		}
+	}
+	r.lastConfigurationFailure.Store(new(time.Now()))
+	return nil
+}
