@@ -38,6 +38,7 @@ const SalvagedShards = Release050
 
 // CrossChecks adds the method index.CrossCheck, and the digests of the index's results.
 const CrossChecks = Release050
+
 // FinalTimes adds the mutations whose time is final at their commit, ADVANCE_TIME, and the times at which
 // a version was restored or became noncurrent.
 const FinalTimes = Release050
