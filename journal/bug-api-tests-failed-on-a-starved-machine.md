@@ -10,12 +10,12 @@ By a CI run beside other loads.
 
 ## Cause
 
-With commits of seconds, a range refuses writes with `SlowDown`, as documented. The tests' client, unlike an SDK, did not repeat them.
+With commits of seconds, a range refused writes with `SlowDown`. I first took that for correct, but it was [a bug of the limiter](bug-constant-commit-latency-was-an-overload.md).
 That test did not check the status of its copy, so the cause of that one failure is inferred: with the check, 1,000 runs under load showed seven refused copies, and no wrong content.
 
 ## Fix
 
-The client repeats only writes, and only after `range_overloaded`, for at most 100 attempts. The test checks the result of its copy. `test/overload` and `test/faults` check when the cluster may refuse.
+In 0.4.0 the tests' client repeated writes after `range_overloaded`, which hid the bug. It now repeats nothing, and the tests [run in virtual time](ci-on-a-busy-machine.md). The test checks the result of its copy.
 
 ## Test
 

@@ -19,8 +19,9 @@ type rangeVersion struct{ rangeID, generation uint64 }
 // rangeLimiter is the admission control of one range that has delayed a mutation.
 type rangeLimiter struct {
 	*flow.Limiter
-	hasHotKey   atomic.Bool
-	lastUseTime atomic.Int64 // In Unix seconds.
+	commitLatency commitLatencyFilter
+	hasHotKey     atomic.Bool
+	lastUseTime   atomic.Int64 // In Unix seconds.
 }
 
 // AdmitWrite returns a flow.Refusal if the range of key cannot take another mutation. A caller asks
@@ -61,9 +62,9 @@ func (c *Client) addLimiter(version rangeVersion, now time.Time) *rangeLimiter {
 	return limiter.(*rangeLimiter)
 }
 
-// recordQueueDelay reports a mutation that has its result to the limiter of its range. Attempts at stores
-// that did not lead the range are no queue delay, so a failover is no overload.
-func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, now time.Time) {
+// recordQueueDelay reports an attempt that the range has committed or, unless isCommitted, has not committed in time.
+// Attempts at stores that did not lead the range or did not answer are no queue delay, so a failover is no overload.
+func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, isCommitted bool, now time.Time) {
 	if kind := op.mutation.GetKind(); kind == indexpb.Mutation_ADVANCE_TIME || kind == indexpb.Mutation_CONFIRM_TIME { // No limiter admits them.
 		return
 	}
@@ -75,27 +76,35 @@ func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, now
 			load = candidate
 		}
 	}
-	delay := max(0, time.Duration(response.CommitLatencyUs)*time.Microsecond-policy.IndexBatches.SlowLatency)
-	if !op.firstRefusalTime.IsZero() {
-		delay = now.Sub(op.firstRefusalTime)
+	commitLatency := time.Duration(response.CommitLatencyUs) * time.Microsecond
+	limitDelay := time.Duration(load.GetLimitDelayUs()) * time.Microsecond
+	wasRefused := !op.firstRefusalTime.IsZero()
+	if wasRefused {
+		limitDelay += now.Sub(op.firstRefusalTime)
 	}
-	delay += time.Duration(load.GetLimitDelayUs()) * time.Microsecond
 
 	limiter := c.findLimiter(version)
 	if limiter == nil {
-		if delay <= policy.IndexRange.TargetDelay {
+		if limitDelay <= policy.IndexRange.TargetDelay && commitLatency <= policy.IndexBatches.SlowLatency {
 			return
 		}
 		limiter = c.addLimiter(version, now)
 	}
-	period := policy.Admission.Period
-	if load.GetKeyPattern() == indexpb.RangeLoad_DIVISIBLE {
-		period = policy.Admission.SplitPeriod
+	delay := limitDelay
+	if commitDelay := limiter.commitLatency.computeQueueDelay(policy, now, commitLatency, isCommitted); !wasRefused {
+		delay += commitDelay
+	}
+	// A split may relieve the range, and a commit latency may turn out to be constant.
+	period := policy.Admission.SplitPeriod
+	if load.GetKeyPattern() != indexpb.RangeLoad_DIVISIBLE && limitDelay > policy.IndexRange.TargetDelay {
+		period = policy.Admission.Period
 	}
 	limiter.lastUseTime.Store(now.Unix())
 	limiter.hasHotKey.Store(load.GetKeyPattern() == indexpb.RangeLoad_SINGLE_KEY)
 	limiter.SetPeriod(period)
-	limiter.RecordCompletion(1)
+	if isCommitted {
+		limiter.RecordCompletion(1)
+	}
 	limiter.RecordDelay(now, delay)
 }
 

@@ -18,6 +18,7 @@ const dataPathLatency = 70 * time.Millisecond
 // admissionReport counts the PUTs that were offered after the settling time.
 type admissionReport struct {
 	successCount, refusedCount, expiredCount, lateCount atomic.Int64
+	latencySum                                          atomic.Int64  // Of the commits, in nanoseconds.
 	maxLatency                                          time.Duration // Of all PUTs.
 }
 
@@ -45,7 +46,11 @@ func (f *fixture) offerAdmittedPuts(clients []*index.Client, nextName func() str
 		}
 		time.Sleep(dataPathLatency)
 		commitTime := time.Now()
-		switch _, err := client.Put(f.ctx, makeKey(name), epoch, makePhotoObject(), index.Conditions{}); {
+		_, err := client.Put(f.ctx, makeKey(name), epoch, makePhotoObject(), index.Conditions{})
+		if err == nil {
+			counts.latencySum.Add(int64(time.Since(commitTime)))
+		}
+		switch {
 		case errors.Is(err, index.ErrOverloaded):
 			counts.expiredCount.Add(1)
 		case err != nil:

@@ -218,11 +218,11 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		}
 		isExpired := false
 		switch {
-		case op.classify() != classMutation, result.Status == indexpb.Status_UNKNOWN, result.Status == indexpb.Status_WRONG_OWNER:
+		case op.classify() != classMutation, result.Status == indexpb.Status_WRONG_OWNER:
 		case result.Status == indexpb.Status_OVERLOADED:
 			isExpired = c.recordRefusal(op, now)
-		default:
-			c.recordQueueDelay(op, response, now)
+		case failure == nil:
+			c.recordQueueDelay(op, response, result.Status != indexpb.Status_UNKNOWN, now)
 		}
 		if !c.endAttempt(op, result, isExpired) {
 			continue

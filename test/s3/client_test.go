@@ -95,23 +95,8 @@ func (c client) send(method, key, query string, body []byte, headers ...string) 
 	return c.execute(c.sign(c.newRequest(method, key, query, body, headers...), computeSHA256(body)))
 }
 
-// execute may be called from any goroutine: it reports a transport error as status 0. Like an SDK, it repeats a write
-// that an overloaded range has refused without effect, because that depends on the load of the machine.
+// execute may be called from any goroutine: it reports a transport error as status 0.
 func (c client) execute(request *http.Request) response {
-	const maxAttemptCount = 100
-	for attemptCount := 1; ; attemptCount++ {
-		result := c.executeOnce(request)
-		isOverloaded := result.status == http.StatusServiceUnavailable && bytes.Contains(result.body, []byte("(range_overloaded)"))
-		if !isOverloaded || request.Method == http.MethodGet || attemptCount == maxAttemptCount {
-			return result
-		}
-		time.Sleep(100 * time.Millisecond)
-		request = request.Clone(request.Context())
-		request.Body, _ = request.GetBody() // newRequest has set a function that cannot fail.
-	}
-}
-
-func (c client) executeOnce(request *http.Request) response {
 	result := response{t: c.t, description: request.Method + " " + request.URL.RequestURI()}
 	httpResponse, err := c.cluster.transport.RoundTrip(request)
 	if result.err = err; err == nil {

@@ -1962,7 +1962,7 @@ type Response struct {
 	Results         []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
-	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, without the client's link.
+	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, up to what its backlog can cause.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

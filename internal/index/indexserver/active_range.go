@@ -15,6 +15,8 @@ import (
 const (
 	// maxPendingMutations bounds the mutations of one range between admission and their results.
 	maxPendingMutations = 32768
+	// maxLatencyPerMutation is far more than a mutation delays those behind it, because a store commits them in batches.
+	maxLatencyPerMutation = time.Millisecond
 	// writeLimitBurst is the unused time of the write limit that a range can make up for.
 	writeLimitBurst = 100 * time.Millisecond
 	// splitErrorRetention outlasts the interval between attempts at a split that is still needed.
@@ -104,6 +106,12 @@ func (r *activeRange) reportLoad(writeLimit uint32, response *indexpb.Response) 
 	if pattern := keyPatterns[r.writeDetector.SplitBlockedReason()]; delayUs > 0 || pattern != indexpb.RangeLoad_DIVISIBLE {
 		response.Loads = append(response.Loads, &indexpb.RangeLoad{RangeId: r.id, LimitDelayUs: delayUs, KeyPattern: pattern})
 	}
+}
+
+// computeCommitLatencyUs returns the time since startTime, up to what backlogCount mutations can cause. Any further
+// latency comes from the links, the drive or other programs, and refusing mutations would not lower it.
+func computeCommitLatencyUs(startTime time.Time, backlogCount int64) uint32 {
+	return uint32(min(time.Since(startTime), time.Duration(backlogCount)*maxLatencyPerMutation).Microseconds())
 }
 
 // admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the

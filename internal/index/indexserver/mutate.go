@@ -54,11 +54,13 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		admissionContext, cancel = limitAdmission(ctx)
 		defer cancel()
 	}
+	backlog := s.backlogCount.Add(int64(len(request.Mutations)))
+	defer s.backlogCount.Add(-int64(len(request.Mutations)))
 	for isComplete := true; isComplete && len(shares) > 0; {
 		deferred, release := s.admitDeletions(admissionContext, weights, shares, response)
 		startTime := time.Now()
 		isComplete = s.commitShares(ctx, request, shares, response, timer.C)
-		response.CommitLatencyUs = max(response.CommitLatencyUs, uint32(time.Since(startTime).Microseconds()))
+		response.CommitLatencyUs = max(response.CommitLatencyUs, computeCommitLatencyUs(startTime, backlog))
 		release()
 		shares = deferred
 	}

@@ -91,6 +91,8 @@ type Server struct {
 	load      atomic.Pointer[indexpb.StoreLoad]
 	size      sizeMeasurement
 	lastSplit atomic.Pointer[recentSplit]
+	// backlogCount is the number of mutations in the requests that await their commit.
+	backlogCount atomic.Int64
 
 	imbalancedTickCount   int // Belongs to the maintenance goroutine.
 	pendingDeletions      *semaphore.Weighted

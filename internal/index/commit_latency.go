@@ -1,0 +1,75 @@
+package index
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/flow"
+)
+
+const (
+	// latencyWindow is the time over which commit latencies are averaged.
+	latencyWindow = 400 * time.Millisecond
+	// The latency is steady once steadyWindowCount consecutive means are within the target delay of the first.
+	// They must end within AdmissionConfig.SplitPeriod of a step in the latency, which would otherwise begin an overload.
+	steadyWindowCount = 4
+)
+
+// commitLatencyFilter separates the commit latency of a range into a constant part, such as the round trip between
+// sites, and the delay of a queue. It is safe for concurrent use.
+//
+// A queue grows while more is offered than the range commits, and shrinks while its limiter admits less. A latency
+// that does neither is therefore constant. The exception is the short queue that the limiter maintains in an overload.
+// The constant part falls with any lower mean, so an estimate that is too high lasts only as long as that latency.
+type commitLatencyFilter struct {
+	mutex           sync.Mutex
+	constantLatency time.Duration
+
+	windowStart  time.Time
+	latencySum   time.Duration
+	latencyCount int
+
+	firstSteadyMean time.Duration
+	steadyCount     int
+}
+
+// computeQueueDelay records the latency of an attempt, and returns its part that counts as queue delay.
+// Unless isCommitted, latency is a timeout, whose constancy says nothing about the queue.
+func (f *commitLatencyFilter) computeQueueDelay(policy *flow.Policy, now time.Time, latency time.Duration, isCommitted bool) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !isCommitted {
+		f.steadyCount = 0
+		return f.computeExcessLocked(policy, latency)
+	}
+	if f.latencyCount == 0 {
+		f.windowStart = now
+	}
+	f.latencySum += latency
+	f.latencyCount++
+	if now.Sub(f.windowStart) >= latencyWindow {
+		f.closeWindowLocked(policy)
+	}
+	return f.computeExcessLocked(policy, latency)
+}
+
+// computeExcessLocked allows a quarter of the constant latency for its variation. The result is capped at the drain
+// time, because attempts have different timeouts, and a shorter one after a longer one is no sign of a shrinking queue.
+func (f *commitLatencyFilter) computeExcessLocked(policy *flow.Policy, latency time.Duration) time.Duration {
+	excess := latency - max(policy.IndexBatches.SlowLatency, f.constantLatency*5/4)
+	return min(max(excess, 0), policy.IndexRange.DrainTime)
+}
+
+func (f *commitLatencyFilter) closeWindowLocked(policy *flow.Policy) {
+	mean, targetDelay := f.latencySum/time.Duration(f.latencyCount), policy.IndexRange.TargetDelay
+	f.latencySum, f.latencyCount = 0, 0
+	f.constantLatency = min(f.constantLatency, mean)
+	if (mean - f.firstSteadyMean).Abs() > targetDelay {
+		f.firstSteadyMean, f.steadyCount = mean, 0
+	}
+	f.steadyCount++
+	isMaintainedByLimiter := f.computeExcessLocked(policy, mean) <= targetDelay*3/2
+	if f.steadyCount >= steadyWindowCount && !isMaintainedByLimiter {
+		f.constantLatency = mean
+	}
+}
