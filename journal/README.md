@@ -297,6 +297,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)
+- [A cluster time that never steps back](monotonic-cluster-time.md)
 - [Cluster version](cluster-version.md)
 - [Review of the safety-critical code](code-review.md)
 - [Code width](code-width.md)

@@ -36,7 +36,9 @@ after the lowest time since, because a correction would otherwise disable new UR
 A URL that clocks which were ahead have expired stays expired after their correction. After a recorded step back of up to 15 minutes, new URLs are refused
 unless they outlast it by two minutes. A range with a key that is overwritten continuously dates its writes in the future for eleven times the step. Both need cluster version 5.
 
-## Open
+## What remained
+
+Both cases were closed by [a time that never steps back](monotonic-cluster-time.md), which also replaced the refusal of URLs above.
 
 | Case | Why it remains |
 | --- | --- |

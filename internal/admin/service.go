@@ -120,6 +120,7 @@ func (s *Service) Handler() http.Handler {
 	addRoute(routes, adminapi.StartScrub, requestTimeout, s.startScrub)
 	addRoute(routes, adminapi.GetErasure, requestTimeout, s.getErasure)
 	addRoute(routes, adminapi.StartErasure, requestTimeout, s.startErasure)
+	addRoute(routes, adminapi.ResetTime, requestTimeout, s.resetTime)
 	addRoute(routes, adminapi.CountUploads, time.Minute, s.countUploads)
 	addRoute(routes, adminapi.ListKeys, requestTimeout, s.listKeys)
 	addRoute(routes, adminapi.CreateKey, requestTimeout, s.createKey)

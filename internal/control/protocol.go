@@ -45,6 +45,7 @@ var (
 	ListExtentsMethod       = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes|rpc.IndexNodes)
 	GetStatusMethod         = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
 	ConfirmArchiveMethod    = rpc.NewMethod[controlpb.StatusRequest, rpc.Empty](540, "control.ConfirmArchive", rpc.AnyNode)
+	ResetTimeMethod         = rpc.NewMethod[controlpb.ResetTimeRequest, controlpb.ResetTimeResponse](541, "control.ResetTime", rpc.ControlNodes)
 	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )
 

@@ -35,6 +35,8 @@ var (
 		"Erase and remove no index drive. After a recovery, run 'tristore admin audit'; otherwise follow the runbook for a contradicted replica.")
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
+	clusterTimeDiffers = defineKind("CLUSTER_TIME_DIFFERS", critical, "the clocks of two sites differ from the cluster time by more than a minute; beyond 15 minutes, a wrong cluster time makes signatures fail",
+		"If the clocks are right, run 'tristore admin time reset'. Otherwise synchronize them, and restart no site until then.")
 	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and a range refuses PUTs unless five of its live voters have space",
 		"Enlarge the index drives, add index nodes, or delete objects. If bytes are free, check the inodes with df -i.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
@@ -86,7 +88,7 @@ var (
 	sealWaiting = defineKind("SEAL_WAITING", warning, "extents are not sealed, and drains do not end, because replaced drives of down nodes may hold their last stripes",
 		"Start the nodes. If they will not return, run 'tristore admin remove' on them. Reads, writes and repair continue meanwhile.")
 	clockWrong = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s",
-		"Synchronize their clocks, and restart no site until then. If all clocks are right and the cluster time is wrong, restart the nodes of one site.")
+		"Synchronize their clocks, and restart no site until then. If all clocks are right, run 'tristore admin time reset'.")
 	recoveryUnfinished = defineKind("RECOVERY_UNFINISHED", critical, "a metadata recovery has not finished, so PUTs or deletions of buckets fail",
 		"Wait for 'tristore admin recover --confirm', or repeat it.")
 	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",

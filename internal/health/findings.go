@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
@@ -96,6 +97,9 @@ func (s *Snapshot) addIndexFindings(findings *findingList) {
 
 func (s *Snapshot) addClockFindings(findings *findingList) {
 	findings.addIf(s.Status.ClusterTimeMs == 0, clusterTimeUnknown, "control")
+	clusterTime, wallTime := time.UnixMilli(s.Status.ClusterTimeMs).UTC(), time.UnixMilli(s.Status.WallTimeMs).UTC()
+	findings.addIf(s.Status.ClusterTimeMs != 0 && s.Status.WallTimeMs != 0 && clusterTime.Sub(wallTime).Abs() > control.MaxClockDifference, clusterTimeDiffers,
+		"the cluster time is %s, and the clocks show %s", clusterTime.Format(time.RFC3339), wallTime.Format(time.RFC3339))
 	var wrongClocks []string
 	for _, reported := range s.Status.Nodes {
 		node := s.Nodes[reported.Id]

@@ -25,6 +25,8 @@ func TestFindings(t *testing.T) {
 		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 4},
 		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 4},
 		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
+		{func(m *model) { m.Status.WallTimeMs = m.Status.ClusterTimeMs + 59_000 }, "", 4},
+		{func(m *model) { m.Status.ClusterTimeMs, m.Status.WallTimeMs = 100_000, 39_000 }, "CLUSTER_TIME_DIFFERS", 4},
 		{func(m *model) { m.Status.ClusterTimeMs = 0 }, "CLUSTER_TIME_UNKNOWN", 4},
 		{func(m *model) {
 			m.markDown(15)

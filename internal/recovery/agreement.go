@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func replaceSingleSurvivor(survivor *recoverypb.Base, candidates []*recoverypb.B
 		return nil, errors.Join(err, ErrSingleSurvivor)
 	}
 	for _, base := range bases {
-		base.RequiredPosition, base.CellId = survivor.Position, survivor.CellId
+		base.RequiredPosition, base.CellId = cmp.Or(survivor.LastChange, survivor.Position), survivor.CellId
 	}
 	return bases, nil
 }

@@ -69,7 +69,7 @@ func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
 			case survivor.Position.GetGeneration() != descriptor.Generation:
 			case base == nil:
 				basesByState[state] = &recoverypb.Base{
-					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, CellId: descriptor.CellId,
+					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, LastChange: survivor.LastChange, CellId: descriptor.CellId,
 					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId,
 				}
 				bases = append(bases, basesByState[state])

@@ -180,6 +180,9 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 			view.Close()
 			survivor.Position = position
 		}
+		if request.Store == backup.ControlStore { // Its position advances with every time record.
+			survivor.LastChange = store.Backup.FindLastChange(status.Descriptor.GroupId)
+		}
 		survey.Replicas = append(survey.Replicas, survivor)
 	}
 	return survey, nil

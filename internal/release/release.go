@@ -25,6 +25,9 @@ const (
 	Release050 Version = 6
 )
 
+// TimeRecords adds control's record of the cluster time, and the time epoch that a reset starts.
+const TimeRecords = Release050
+
 // Baseline is the oldest version at which this binary runs. Nothing in it needs a gate, except in the state machine
 // of control, which replays the logs of earlier releases.
 const Baseline = Release040

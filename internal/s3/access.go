@@ -53,11 +53,6 @@ func (r *request) admit() error {
 	if err != nil {
 		return err
 	}
-	if r.authorization.Presigned {
-		if err := r.checkEarlierExpiry(r.authorization.ExpiresAt); err != nil {
-			return err
-		}
-	}
 	// A signature must not verify a length that chunked coding overrides, unless the signed decoded length bounds the body.
 	hasDecodedLength := r.authorization.IsStreaming() && r.getHeader("X-Amz-Decoded-Content-Length") != ""
 	if r.http.ContentLength < 0 && !hasDecodedLength {
@@ -95,14 +90,6 @@ func (r *request) parseAuthorization() (err error) {
 		}
 	}
 	return timeErr
-}
-
-// checkEarlierExpiry keeps a step back of the cluster time from making an expired URL or form valid again.
-func (r *request) checkEarlierExpiry(expiry time.Time) error {
-	if r.clusterMap.Header.GetClockHistory().HasExpiredBeforeStep(r.authorization.SignedAt, expiry, r.now(), sigv4.MaxClockSkew) {
-		return errAccessDenied.withMessage("The server time may have passed the expiry at %s before it stepped back.", expiry.UTC().Format(time.RFC3339))
-	}
-	return nil
 }
 
 // requireClusterTime precedes the check of an expiry, which the local clock alone could postpone.

@@ -210,7 +210,7 @@ func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err e
 	if policy, err = parseFormPolicy(fields["policy"]); err != nil {
 		return nil, err
 	}
-	return policy, cmp.Or(policy.check(fields, r.now()), r.checkEarlierExpiry(policy.expiration))
+	return policy, policy.check(fields, r.now())
 }
 
 func (r *request) writeFormResponse(fields map[string]string, info *object.Info) error {

@@ -8,8 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -24,6 +26,16 @@ func (f *fixture) setClockOffset(offset time.Duration, nodeIndexes ...int) {
 	for _, nodeIndex := range nodeIndexes {
 		requireNoError(f.t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds(), BootClockOffsetMs: offset.Milliseconds()}))
 	}
+}
+
+// resetTime resets the cluster time to the nodes' present wall clocks, and returns when every running node has it.
+func (f *fixture) resetTime() {
+	f.t.Helper()
+	time.Sleep(2 * control.MaxHeartbeatInterval)
+	runningIndex := slices.IndexFunc(f.ListNodes(), func(nodeIndex int) bool { return f.Node(nodeIndex) != nil })
+	_, err := adminapi.ResetTime.Call(f.t.Context(), f.NewAdminClient(runningIndex), adminapi.ResetTimeRequest{Force: true})
+	requireNoError(f.t, err)
+	time.Sleep(2 * control.MaxHeartbeatInterval)
 }
 
 // requireClusterTime checks for duration that every running node's cluster time is expectedOffset ahead of the true time.
@@ -72,15 +84,17 @@ func TestOneSiteCannotMoveClusterTime(t *testing.T) {
 	})
 }
 
-func TestClusterTimeFollowsAllClocks(t *testing.T) {
+func TestClusterTimeFollowsAllClocksBackOnlyAtAReset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		followOffsets := func(nodeIndexes []int) {
 			for _, offset := range []time.Duration{largeClockOffset, 0} {
 				f.setClockOffset(offset, nodeIndexes...)
 				time.Sleep(3 * time.Second)
-				f.requireClusterTime(offset, 3*time.Second)
+				f.requireClusterTime(largeClockOffset, 3*time.Second)
 			}
+			f.resetTime()
+			f.requireClusterTime(0, 3*time.Second)
 		}
 		followOffsets(f.ListNodes())
 		f.Crash(f.ListNodes()...)

@@ -40,7 +40,7 @@ func (f *fixture) injectFaultsWithClockOffsets(random *rand.Rand, siteOffsets [3
 	}
 	time.Sleep(45 * time.Second) // A scan that a fault interrupted reaches its timeout, and is repeated.
 	f.setClockOffset(0, f.ListNodes()...)
-	time.Sleep(3 * time.Second)
+	f.resetTime()
 }
 
 func TestHistoryAndUploadsExpireExactlyThroughFaults(t *testing.T) {

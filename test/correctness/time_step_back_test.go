@@ -5,14 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tristore/tristore/internal/node"
 )
 
 func TestRestartWithClocksBehindRevivesNoExpiredURL(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f, restartNodes := newFixtureWithClockOffset(t)
+		f, restartNodes := newFixtureWithRestarts(t)
 		f.requireSuccess(http.MethodPut, "key", "content")
 		signingTime := time.Now().Add(-11 * time.Minute)
 		if status := f.sendPresignedGet(0, signingTime); status != http.StatusForbidden {
@@ -25,10 +23,40 @@ func TestRestartWithClocksBehindRevivesNoExpiredURL(t *testing.T) {
 	})
 }
 
+func TestUnrecordedStepBackRevivesNoExpiredURL(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithRestarts(t)
+		f.requireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-10*time.Minute - time.Second)
+		restartNodes(-55 * time.Second)
+		if status := f.sendPresignedGet(0, signingTime); status != http.StatusForbidden {
+			t.Errorf("after the restart, the expired URL got %d, expected 403", status)
+		}
+	})
+}
+
+func TestLargeStepBackRevivesNoURLThatIsDatedAfterIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stepBack = 4 * time.Hour
+		f, restartNodes := newFixtureWithRestarts(t)
+		f.requireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-stepBack + 5*time.Minute)
+		if status := f.sendPresignedGet(0, signingTime); status != http.StatusForbidden {
+			t.Fatalf("the expired URL got %d, expected 403", status)
+		}
+		restartNodes(-stepBack)
+		if status := f.sendPresignedGet(0, signingTime); status != http.StatusForbidden {
+			t.Errorf("after the restart, the expired URL got %d, expected 403", status)
+		}
+	})
+}
+
 func TestRestartWithClocksBehindRepeatsNoLastModified(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f, restartNodes := newFixtureWithClockOffset(t)
+		f, restartNodes := newFixtureWithRestarts(t)
 		f.requireSuccess(http.MethodPut, "other", "raises the time floor")
 		restartNodes(-55 * time.Second)
 		f.requireSuccess(http.MethodPut, "key", "cached")
@@ -83,28 +111,6 @@ func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
 		f.requireSuccess(http.MethodPut, "key", "")
 		if actual := f.sendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", header); actual.status != http.StatusOK {
 			t.Errorf("the date of the replaced object gave %d, expected 200", actual.status)
-		}
-	})
-}
-
-func TestNewURLWorksAfterSmallCorrectionsThatAddUpToAStep(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const correction = -31 * time.Second
-		f, _ := newFixtureWithClockOffset(t)
-		f.requireSuccess(http.MethodPut, "key", "content")
-		for _, offset := range []time.Duration{correction, 2 * correction} {
-			for _, nodeIndex := range f.ListNodes() {
-				requireNoError(t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
-			}
-			time.Sleep(40 * time.Second)
-		}
-		if len(f.Node(0).Control.Map().Header.ClockHistory.GetSteps()) == 0 {
-			t.Fatal("the clock history has no step")
-		}
-		// The URL expires two minutes after the corrected time.
-		if status := f.sendPresignedGet(0, time.Now().Add(2*correction-8*time.Minute)); status != http.StatusOK {
-			t.Errorf("the new URL got %d, expected 200", status)
 		}
 	})
 }

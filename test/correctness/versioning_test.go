@@ -58,7 +58,7 @@ func (f *fixture) runWithClocksAhead(dayCount int, nodeIndexes ...int) {
 	f.setClockOffset(time.Duration(dayCount)*24*time.Hour, nodeIndexes...)
 	time.Sleep(8 * time.Second)
 	f.setClockOffset(0, nodeIndexes...)
-	time.Sleep(3 * time.Second)
+	f.resetTime()
 }
 
 func TestRulesExpireWhatIsDueInClusterTime(t *testing.T) {

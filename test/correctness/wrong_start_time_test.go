@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -57,24 +58,40 @@ func restartWithClockOffsets(t *testing.T, writeOffset, laterOffset time.Duratio
 	}
 }
 
-// newFixtureWithClockOffset also returns a function that restarts all nodes with wall clocks that are off by offset.
-func newFixtureWithClockOffset(t *testing.T) (*fixture, func(offset time.Duration)) {
+// newFixtureWithRestarts also returns a function that restarts all nodes with wall clocks that are off by offset.
+func newFixtureWithRestarts(t *testing.T) (*fixture, func(offset time.Duration)) {
+	return newFixtureWithRestartsAtVersion(t, release.SupportedVersions().Newest)
+}
+
+func newFixtureWithRestartsAtVersion(t *testing.T, version release.Version) (*fixture, func(offset time.Duration)) {
 	var clockOffset atomic.Int64
 	f := newFixture(t, testcluster.Options{
 		Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"collection_interval": "2s", "epoch_interval": "1s", "extent_max_age": "3s"},
 		ModifyEnvironment: func(_ int, environment *node.Environment) {
 			environment.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+			environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
 		},
 	})
-	restartNodes := func(offset time.Duration) {
+	return f, func(offset time.Duration) {
 		f.Crash(f.ListNodes()...)
 		clockOffset.Store(int64(offset))
 		f.Start(f.ListNodes()...)
 		f.WaitUntilReady()
+	}
+}
+
+// newFixtureWithClockOffset is newFixtureWithRestarts whose restarts also move the cluster time, by a reset if that is a step back.
+func newFixtureWithClockOffset(t *testing.T) (*fixture, func(offset time.Duration)) {
+	f, restartNodes := newFixtureWithRestarts(t)
+	return f, func(offset time.Duration) {
+		isStepBack := time.Until(f.Node(0).Control.Now()) > offset+time.Second
+		restartNodes(offset)
+		if isStepBack {
+			f.resetTime()
+		}
 		time.Sleep(8 * time.Second)
 		f.requireClusterTime(offset, time.Second)
 	}
-	return f, restartNodes
 }
 
 func TestDateRuleFollowsNoStepAfterItWasPut(t *testing.T) {

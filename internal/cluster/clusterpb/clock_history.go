@@ -39,20 +39,6 @@ func (h *ClockHistory) DiscountSteps(now time.Time, period time.Duration) time.T
 	return time.UnixMilli(min(cutoffMs, startMs+startOffsetMs) + period.Milliseconds())
 }
 
-// IsContinuedBy reports whether now can be the reading of a clock that has followed every step of h. It must not precede
-// the last update, and must be too early for a clock that has missed a step back.
-func (h *ClockHistory) IsContinuedBy(now time.Time) bool {
-	hasReached := func(offsetMs int64) bool { return now.Add(time.Minute).UnixMilli() >= h.ElapsedMs+offsetMs }
-	previousOffsetMs := int64(0)
-	for _, step := range h.Steps {
-		if previousOffsetMs > h.GetOffsetMs()+time.Minute.Milliseconds() && hasReached(previousOffsetMs) {
-			return false
-		}
-		previousOffsetMs = step.OffsetMs
-	}
-	return hasReached(h.GetOffsetMs())
-}
-
 // RevertSteps returns what now would be without the steps since the history had offsetMs. A nil history has no steps.
 func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
 	if h == nil {
@@ -79,33 +65,6 @@ func (h *ClockHistory) FindStepBelow(since, now time.Time) (lowest time.Time, fo
 	return time.UnixMilli(lowestMs), lowestMs < since.UnixMilli()
 }
 
-// HasExpiredBeforeStep reports whether the cluster time may have passed the expiry of a signature, and stepped back since.
-//
-// The step can be the correction of clocks that were far ahead, and a signature that is dated after it can then be new.
-// Such a signature is therefore spared, unless the time has stepped back by at most maxSmallStep.
-func (h *ClockHistory) HasExpiredBeforeStep(signedAt, expiry, now time.Time, maxSmallStep time.Duration) bool {
-	if h == nil {
-		return false
-	}
-	steps, lowestMs := h.Steps, now.UnixMilli()
-	if offsetMs := lowestMs - h.ElapsedMs; offsetMs < h.GetOffsetMs()-MaxUnrecordedTime.Milliseconds() {
-		// A node receives the time before the map that has its step.
-		steps = append(slices.Clip(steps), &ClockStep{ElapsedMs: h.ElapsedMs, OffsetMs: offsetMs})
-	}
-	for i, step := range slices.Backward(steps) {
-		beforeMs, afterMs := step.ElapsedMs, step.ElapsedMs+step.OffsetMs
-		if i > 0 {
-			beforeMs += steps[i-1].OffsetMs
-		}
-		lowestMs = min(lowestMs, afterMs)
-		mayHaveExpired := !step.IsGradual && afterMs < beforeMs && expiry.UnixMilli() < beforeMs+MaxUnrecordedTime.Milliseconds()
-		if mayHaveExpired && (signedAt.UnixMilli() < lowestMs || beforeMs-lowestMs <= maxSmallStep.Milliseconds()) {
-			return true
-		}
-	}
-	return false
-}
-
 // HasSameSteps reports whether h and other differ only in the elapsed time.
 func (h *ClockHistory) HasSameSteps(other *ClockHistory) bool {
 	return slices.EqualFunc(h.GetSteps(), other.GetSteps(), (*ClockStep).EqualVT)
@@ -123,7 +82,6 @@ func (h *ClockHistory) AddStep(timeMs int64) {
 			}
 		}
 		h.Steps[closest].OffsetMs = min(h.Steps[closest].OffsetMs, h.Steps[closest+1].OffsetMs)
-		h.Steps[closest].IsGradual = h.Steps[closest].IsGradual && h.Steps[closest+1].IsGradual
 		h.Steps = slices.Delete(h.Steps, closest+1, closest+2)
 	}
 	h.Steps = append(h.Steps, &ClockStep{ElapsedMs: h.ElapsedMs, OffsetMs: timeMs - h.ElapsedMs})

@@ -618,8 +618,10 @@ type Header struct {
 	// While recovery_hold is set: a restoration of the index has found its log incomplete, or has not reported its result.
 	// It needs cluster version 5.
 	MayHaveLogGaps bool `protobuf:"varint,90,opt,name=may_have_log_gaps,json=mayHaveLogGaps,proto3" json:"may_have_log_gaps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The map version of the last reset of the cluster time, or zero. It needs cluster version 6.
+	TimeEpoch     uint64 `protobuf:"varint,91,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -839,6 +841,13 @@ func (x *Header) GetMayHaveLogGaps() bool {
 		return x.MayHaveLogGaps
 	}
 	return false
+}
+
+func (x *Header) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -3560,12 +3569,12 @@ func (x *ClockHistory) GetSteps() []*ClockStep {
 	return nil
 }
 
-// ClockStep is a change of the cluster time by more than a minute that no boot clocks have measured.
+// ClockStep is a reset of the cluster time, or a change by more than a minute that no boot clocks have measured.
 type ClockStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`  // The cluster time minus the elapsed time, until the next step.
-	IsGradual     bool                   `protobuf:"varint,3,opt,name=is_gradual,json=isGradual,proto3" json:"is_gradual,omitempty"` // Small corrections have added up to it. The cluster time follows it without decreasing.
+	IsGradual     bool                   `protobuf:"varint,3,opt,name=is_gradual,json=isGradual,proto3" json:"is_gradual,omitempty"` // Only the logs and rows of release 0.4.0 have it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3639,7 +3648,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\x9d\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xbc\n" +
 	"\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
@@ -3670,7 +3679,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14completed_erasure_ms\x18Q \x01(\x03R\x12completedErasureMs\x128\n" +
 	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\x12!\n" +
 	"\ffork_version\x18S \x01(\x04R\vforkVersion\x12)\n" +
-	"\x11may_have_log_gaps\x18Z \x01(\bR\x0emayHaveLogGaps\"g\n" +
+	"\x11may_have_log_gaps\x18Z \x01(\bR\x0emayHaveLogGaps\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18[ \x01(\x04R\ttimeEpoch\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +

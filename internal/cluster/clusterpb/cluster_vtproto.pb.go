@@ -109,6 +109,7 @@ func (m *Header) CloneVT() *Header {
 	r.HasUnreconciledBuckets = m.HasUnreconciledBuckets
 	r.ForkVersion = m.ForkVersion
 	r.MayHaveLogGaps = m.MayHaveLogGaps
+	r.TimeEpoch = m.TimeEpoch
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -1215,6 +1216,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.MayHaveLogGaps != that.MayHaveLogGaps {
+		return false
+	}
+	if this.TimeEpoch != that.TimeEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2665,6 +2669,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.MayHaveLogGaps {
 		i--
@@ -5524,6 +5535,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.MayHaveLogGaps {
 		n += 3
 	}
+	if m.TimeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7711,6 +7725,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveLogGaps = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeEpoch", wireType)
+			}
+			m.TimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

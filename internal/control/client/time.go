@@ -22,6 +22,13 @@ func (c *Client) IsTimeKnown() bool { return c.clock.IsKnown() }
 // WaitForTime returns the cluster time as soon as it is known, or an error if ctx ends first.
 func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) { return c.clock.WaitForTime(ctx) }
 
+// ResetTime sets the cluster time to that of the sites' wall clocks, unless the access key requesterKeyID is revoked.
+// Each node follows at its next heartbeat.
+func (c *Client) ResetTime(ctx context.Context, requesterKeyID string) (*controlpb.ResetTimeResponse, error) {
+	request := &controlpb.ResetTimeRequest{ClusterId: c.config.Identity.ClusterID(), RequesterKeyId: requesterKeyID}
+	return callLeader(ctx, c, control.ResetTimeMethod, request)
+}
+
 // siteTimes holds the clocks of sites that disagree.
 type siteTimes struct {
 	timesNs    []int64
@@ -41,7 +48,7 @@ func (c *Client) ListSiteTimes() (times []time.Time) {
 // sampleClocks sets the times of a heartbeat.
 func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
 	request.WallTimeNs, request.BootClockNs = c.clock.ReadWallClock().UnixNano(), new(int64(c.config.BootClock()))
-	request.ClusterTimeNs = c.clock.ReadNs()
+	request.ClusterTimeNs, request.TimeEpoch = c.clock.ReadWithEpoch()
 	bootTimeNs := request.WallTimeNs - *request.BootClockNs
 	if request.ClusterTimeNs == 0 || control.AreClocksClose(request.WallTimeNs, request.ClusterTimeNs) {
 		c.bootTimeNs.Store(bootTimeNs)
@@ -54,7 +61,7 @@ func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
 	switch roundTrip := time.Since(sentAt); {
 	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.
 	case response.ClusterTimeNs != 0:
-		c.clock.Adjust(response.ClusterTimeNs, response.ClusterTimeNs+int64(roundTrip))
+		c.clock.Adjust(response.ClusterTimeNs, response.ClusterTimeNs+int64(roundTrip), response.TimeEpoch)
 	case len(response.SiteTimesNs) > 0:
 		c.siteTimes.Store(&siteTimes{timesNs: response.SiteTimesNs, receivedAt: sentAt})
 	}

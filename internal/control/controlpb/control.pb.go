@@ -133,7 +133,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -154,6 +154,7 @@ type Command struct {
 	//	*Command_Hints
 	//	*Command_Renew
 	//	*Command_RestoreBucketId
+	//	*Command_RecordTime
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// With delete_extent_id, the quarantined_ms that the row must have. Zero before cluster version 4.
 	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
@@ -302,6 +303,15 @@ func (x *Command) GetRestoreBucketId() uint64 {
 	return 0
 }
 
+func (x *Command) GetRecordTime() *TimeRecord {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordTime); ok {
+			return x.RecordTime
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExpectedQuarantinedMs() int64 {
 	if x != nil {
 		return x.ExpectedQuarantinedMs
@@ -361,6 +371,10 @@ type Command_RestoreBucketId struct {
 	RestoreBucketId uint64 `protobuf:"varint,21,opt,name=restore_bucket_id,json=restoreBucketId,proto3,oneof"` // A bucket that is unknown or deleted. It needs cluster version 5.
 }
 
+type Command_RecordTime struct {
+	RecordTime *TimeRecord `protobuf:"bytes,40,opt,name=record_time,json=recordTime,proto3,oneof"` // It needs cluster version 6.
+}
+
 func (*Command_ChangeMap) isCommand_Operation() {}
 
 func (*Command_Allocate) isCommand_Operation() {}
@@ -376,6 +390,165 @@ func (*Command_Hints) isCommand_Operation() {}
 func (*Command_Renew) isCommand_Operation() {}
 
 func (*Command_RestoreBucketId) isCommand_Operation() {}
+
+func (*Command_RecordTime) isCommand_Operation() {}
+
+// TimeRecord is a reading of the cluster time, and the row that holds the last one.
+type TimeRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeEpoch     uint64                 `protobuf:"varint,2,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"` // As in cluster.Header.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRecord) Reset() {
+	*x = TimeRecord{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRecord) ProtoMessage() {}
+
+func (x *TimeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRecord.ProtoReflect.Descriptor instead.
+func (*TimeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeRecord) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *TimeRecord) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
+}
+
+type ResetTimeRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RequesterKeyId string                 `protobuf:"bytes,2,opt,name=requester_key_id,json=requesterKeyId,proto3" json:"requester_key_id,omitempty"` // As in cluster.MapUpdate.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ResetTimeRequest) Reset() {
+	*x = ResetTimeRequest{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetTimeRequest) ProtoMessage() {}
+
+func (x *ResetTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetTimeRequest.ProtoReflect.Descriptor instead.
+func (*ResetTimeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResetTimeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ResetTimeRequest) GetRequesterKeyId() string {
+	if x != nil {
+		return x.RequesterKeyId
+	}
+	return ""
+}
+
+type ResetTimeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PreviousTimeMs int64                  `protobuf:"varint,1,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
+	TimeMs         int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ResetTimeResponse) Reset() {
+	*x = ResetTimeResponse{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetTimeResponse) ProtoMessage() {}
+
+func (x *ResetTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetTimeResponse.ProtoReflect.Descriptor instead.
+func (*ResetTimeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResetTimeResponse) GetPreviousTimeMs() int64 {
+	if x != nil {
+		return x.PreviousTimeMs
+	}
+	return 0
+}
+
+func (x *ResetTimeResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
 
 type Allocation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +569,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +581,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +594,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Allocation) GetWriterId() uint64 {
@@ -511,7 +684,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +696,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +709,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Renewal) GetWriterId() uint64 {
@@ -563,7 +736,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +748,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +761,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hints) GetGarbage() []*clusterpb.ExtentBytes {
@@ -616,7 +789,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +801,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +814,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Damage) GetExtentId() uint64 {
@@ -679,7 +852,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +864,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +877,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -756,7 +929,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +941,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +954,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -829,7 +1002,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1014,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1027,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -882,7 +1055,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1067,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1080,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindLeaderResponse) GetIsLeader() bool {
@@ -943,7 +1116,7 @@ type IndexSpace struct {
 
 func (x *IndexSpace) Reset() {
 	*x = IndexSpace{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1128,7 @@ func (x *IndexSpace) String() string {
 func (*IndexSpace) ProtoMessage() {}
 
 func (x *IndexSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1141,7 @@ func (x *IndexSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSpace.ProtoReflect.Descriptor instead.
 func (*IndexSpace) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexSpace) GetAvailableBytes() uint64 {
@@ -1004,6 +1177,7 @@ type HeartbeatRequest struct {
 	ControlFailure  string                   `protobuf:"bytes,8,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
 	WallTimeNs      int64                    `protobuf:"fixed64,9,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`           // The sender's wall clock.
 	ClusterTimeNs   int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
+	TimeEpoch       uint64                   `protobuf:"varint,77,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                // Of cluster_time_ns.
 	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
 	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
@@ -1027,7 +1201,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1213,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1226,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -1121,6 +1295,13 @@ func (x *HeartbeatRequest) GetWallTimeNs() int64 {
 func (x *HeartbeatRequest) GetClusterTimeNs() int64 {
 	if x != nil {
 		return x.ClusterTimeNs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
 	}
 	return 0
 }
@@ -1234,7 +1415,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1427,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1440,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -1292,6 +1473,7 @@ type MapResponse struct {
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
 	RepairIdle       bool    `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
 	ClusterTimeNs    int64   `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
+	TimeEpoch        uint64  `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                      // Of cluster_time_ns.
 	SiteTimesNs      []int64 `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
 	RollbackExcluded bool    `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
 	unknownFields    protoimpl.UnknownFields
@@ -1300,7 +1482,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1494,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1507,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1363,6 +1545,13 @@ func (x *MapResponse) GetClusterTimeNs() int64 {
 	return 0
 }
 
+func (x *MapResponse) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
+}
+
 func (x *MapResponse) GetSiteTimesNs() []int64 {
 	if x != nil {
 		return x.SiteTimesNs
@@ -1391,7 +1580,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1592,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1605,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1471,7 +1660,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1672,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1685,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1522,7 +1711,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1723,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1736,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1572,6 +1761,7 @@ type Status struct {
 	OldestScrubMs        int64            `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
 	AbandonedExtentCount uint32           `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
 	ClusterTimeMs        int64            `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`    // Zero if unknown.
+	WallTimeMs           int64            `protobuf:"varint,31,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`             // What a reset would make the cluster time; zero if the wall clocks of no two sites agree.
 	PartialProgress      *PartialProgress `protobuf:"bytes,30,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // The sum of the live nodes.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1579,7 +1769,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1781,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1794,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1684,6 +1874,13 @@ func (x *Status) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *Status) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
+}
+
 func (x *Status) GetPartialProgress() *PartialProgress {
 	if x != nil {
 		return x.PartialProgress
@@ -1702,7 +1899,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1911,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1924,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -1756,7 +1953,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1965,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1978,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1816,7 +2013,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb2\x05\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xf3\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1833,11 +2030,25 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x12,\n" +
-	"\x11restore_bucket_id\x18\x15 \x01(\x04H\x00R\x0frestoreBucketId\x126\n" +
+	"\x11restore_bucket_id\x18\x15 \x01(\x04H\x00R\x0frestoreBucketId\x12?\n" +
+	"\vrecord_time\x18( \x01(\v2\x1c.tristore.control.TimeRecordH\x00R\n" +
+	"recordTime\x126\n" +
 	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMs\x12.\n" +
 	"\x13bucket_id_increment\x18\x14 \x01(\rR\x11bucketIdIncrement\x12\x1a\n" +
 	"\bchecksum\x18\x19 \x01(\x06R\bchecksumB\v\n" +
-	"\toperation\"\x80\x03\n" +
+	"\toperation\"D\n" +
+	"\n" +
+	"TimeRecord\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18\x02 \x01(\x04R\ttimeEpoch\"[\n" +
+	"\x10ResetTimeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
+	"\x10requester_key_id\x18\x02 \x01(\tR\x0erequesterKeyId\"V\n" +
+	"\x11ResetTimeResponse\x12(\n" +
+	"\x10previous_time_ms\x18\x01 \x01(\x03R\x0epreviousTimeMs\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x80\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -1900,7 +2111,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xe3\b\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\x82\t\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1915,7 +2126,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\fwall_time_ns\x18\t \x01(\x10R\n" +
 	"wallTimeNs\x12&\n" +
 	"\x0fcluster_time_ns\x18\n" +
-	" \x01(\x10R\rclusterTimeNs\x12E\n" +
+	" \x01(\x10R\rclusterTimeNs\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18M \x01(\x04R\ttimeEpoch\x12E\n" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
 	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
 	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\x12H\n" +
@@ -1938,7 +2151,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12(\n" +
-	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\x9e\x02\n" +
+	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\xbd\x02\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1947,7 +2160,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
 	"\vrepair_idle\x18\x04 \x01(\bR\n" +
 	"repairIdle\x12&\n" +
-	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12\"\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18H \x01(\x04R\ttimeEpoch\x12\"\n" +
 	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12+\n" +
 	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xb4\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
@@ -1965,7 +2180,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x92\x04\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xb4\x04\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -1981,7 +2196,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\x124\n" +
 	"\x16abandoned_extent_count\x18\n" +
 	" \x01(\rR\x14abandonedExtentCount\x12&\n" +
-	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\x12L\n" +
+	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\x12 \n" +
+	"\fwall_time_ms\x18\x1f \x01(\x03R\n" +
+	"wallTimeMs\x12L\n" +
 	"\x10partial_progress\x18\x1e \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\"_\n" +
 	"\x0fPartialProgress\x12'\n" +
 	"\x0frepaired_blocks\x18\x01 \x01(\x04R\x0erepairedBlocks\x12#\n" +
@@ -2011,66 +2228,70 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
 	(*Command)(nil),                 // 2: tristore.control.Command
-	(*Allocation)(nil),              // 3: tristore.control.Allocation
-	(*Renewal)(nil),                 // 4: tristore.control.Renewal
-	(*Hints)(nil),                   // 5: tristore.control.Hints
-	(*Damage)(nil),                  // 6: tristore.control.Damage
-	(*Result)(nil),                  // 7: tristore.control.Result
-	(*Counters)(nil),                // 8: tristore.control.Counters
-	(*NodeAddress)(nil),             // 9: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),      // 10: tristore.control.FindLeaderResponse
-	(*IndexSpace)(nil),              // 11: tristore.control.IndexSpace
-	(*HeartbeatRequest)(nil),        // 12: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 13: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 14: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 15: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 16: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 17: tristore.control.StatusRequest
-	(*Status)(nil),                  // 18: tristore.control.Status
-	(*PartialProgress)(nil),         // 19: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 20: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 21: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 22: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 23: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 24: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 25: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 26: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 27: tristore.cluster.GroupSummary
+	(*TimeRecord)(nil),              // 3: tristore.control.TimeRecord
+	(*ResetTimeRequest)(nil),        // 4: tristore.control.ResetTimeRequest
+	(*ResetTimeResponse)(nil),       // 5: tristore.control.ResetTimeResponse
+	(*Allocation)(nil),              // 6: tristore.control.Allocation
+	(*Renewal)(nil),                 // 7: tristore.control.Renewal
+	(*Hints)(nil),                   // 8: tristore.control.Hints
+	(*Damage)(nil),                  // 9: tristore.control.Damage
+	(*Result)(nil),                  // 10: tristore.control.Result
+	(*Counters)(nil),                // 11: tristore.control.Counters
+	(*NodeAddress)(nil),             // 12: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),      // 13: tristore.control.FindLeaderResponse
+	(*IndexSpace)(nil),              // 14: tristore.control.IndexSpace
+	(*HeartbeatRequest)(nil),        // 15: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),              // 16: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 17: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 18: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 19: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 20: tristore.control.StatusRequest
+	(*Status)(nil),                  // 21: tristore.control.Status
+	(*PartialProgress)(nil),         // 22: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 23: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 24: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 25: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 26: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 27: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 28: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 29: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 30: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	21, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
-	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	22, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	22, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	5,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	4,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	23, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	6,  // 7: tristore.control.Hints.damage:type_name -> tristore.control.Damage
-	1,  // 8: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	22, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	9,  // 10: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	24, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	25, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	26, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	19, // 15: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
-	11, // 16: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	9,  // 17: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	22, // 18: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	27, // 19: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	20, // 20: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	19, // 21: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	12, // 22: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	6,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
+	25, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	25, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	8,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	7,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
+	3,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
+	26, // 7: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	9,  // 8: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	1,  // 9: tristore.control.Result.code:type_name -> tristore.control.Result.Code
+	25, // 10: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	12, // 11: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	27, // 12: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	28, // 13: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	0,  // 14: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
+	29, // 15: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	22, // 16: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	14, // 17: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
+	12, // 18: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	25, // 19: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	30, // 20: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	23, // 21: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	22, // 22: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	15, // 23: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2087,15 +2308,16 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_Hints)(nil),
 		(*Command_Renew)(nil),
 		(*Command_RestoreBucketId)(nil),
+		(*Command_RecordTime)(nil),
 	}
-	file_internal_control_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,7 +54,7 @@ type leader struct {
 // startLeader runs a leader until the returned function is called.
 func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop func()) {
 	l := &leader{
-		Server: s, host: host, timeSource: newTimeSource(s.config.Client.Clock()),
+		Server: s, host: host,
 		membershipWake: make(chan struct{}, 1), placementWake: make(chan struct{}, 1), growthWake: make(chan struct{}, 1),
 		sequenceCheck: sequenceCheck{finished: make(chan struct{})},
 	}
@@ -62,7 +62,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
 		// The read returns once every command of earlier terms is applied.
-		for l.confirmLeadership(ctx) != nil {
+		for l.confirmLeadership(ctx) != nil || l.loadTimeSource(ctx) != nil {
 			if !timing.Sleep(ctx, control.RetryInterval) {
 				return
 			}
@@ -72,6 +72,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
 		goroutines.Go(func() { l.renewConfirmation(ctx) })
+		goroutines.Go(func() { l.runTimeRecords(ctx) })
 		goroutines.Go(func() { l.checkSequences(ctx) })
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })

@@ -27,7 +27,7 @@ func newStepDetector() *stepDetector {
 	detector := &stepDetector{clock: control.NewClock(nil)}
 	// A boot clock that runs backwards, as in a test, must not take the reading to zero.
 	const startNs = 1 << 62
-	detector.clock.Adjust(startNs, startNs)
+	detector.clock.Adjust(startNs, startNs, 0)
 	return detector
 }
 
@@ -46,8 +46,7 @@ func (d *stepDetector) compareTime(history *clusterpb.ClockHistory, timeNs int64
 }
 
 // planHistory returns the clock history for the cluster time timeNs. Unless an update is due or isHeaderChanging, that is the one of m.
-// currentNs is the leader's present cluster time, or zero.
-func (d *stepDetector) planHistory(m *cluster.Map, timeNs, currentNs int64, isHeaderChanging bool) *clusterpb.ClockHistory {
+func (d *stepDetector) planHistory(m *cluster.Map, timeNs int64, isHeaderChanging bool) *clusterpb.ClockHistory {
 	current := m.Header.ClockHistory
 	if timeNs == 0 {
 		return current
@@ -59,7 +58,6 @@ func (d *stepDetector) planHistory(m *cluster.Map, timeNs, currentNs int64, isHe
 	next := &clusterpb.ClockHistory{ElapsedMs: elapsedMs, Steps: current.CloneVT().GetSteps()}
 	if isStep {
 		next.AddStep(time.Duration(timeNs).Milliseconds())
-		next.Steps[len(next.Steps)-1].IsGradual = currentNs != 0 && control.AreClocksClose(timeNs, currentNs)
 	}
 	return next
 }

@@ -80,6 +80,7 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	}
 	observation := l.buildObservation()
 	status.MapVersion = observation.Map.Version
+	status.WallTimeMs = time.Duration(l.timeSource.readWallTimeNs(observation.Map)).Milliseconds()
 	status.Groups = slices.Collect(maps.Values(observation.Summaries))
 	status.PartialProgress = observation.SumPartialProgress()
 	status.RepairRate, status.CopyRate, status.ScrubRate = l.progress.computeRates()

@@ -19,10 +19,12 @@ const (
 	maxClockSampleDelay = 500 * time.Millisecond
 	// clockTolerance is how far the cluster time may be from the median before it is stepped.
 	clockTolerance = 50 * time.Millisecond
-	// slewDivisor limits a correction backwards of up to a minute to this fraction of the elapsed time.
+	// slewDivisor limits a correction backwards to this fraction of the elapsed time.
 	slewDivisor = 10
-	// thirdSiteTimeout is how long two sites without a cluster time wait for the third, which may have kept it.
-	thirdSiteTimeout = 4 * time.Second
+	// maxLeaderPause is how long the leader's monotonic clock may advance without any heartbeat before it is suspect.
+	maxLeaderPause = time.Minute
+	// queuedHeartbeatTimeout is how long the heartbeats that were sent during such a pause take to arrive.
+	queuedHeartbeatTimeout = 2 * time.Second
 )
 
 // timeSource derives the cluster time on the leader from the wall clocks in heartbeats.
@@ -36,12 +38,17 @@ const (
 // move the time by more than a minute, or the time is unknown, the clocks therefore vote without their steps and start
 // offsets, unless isStepConfirmed.
 //
+// The vote never steps the time back. It slows the time down if it is up to a minute earlier, and is ignored otherwise.
+// Only leader.resetTime steps back. It starts a new time epoch, after which the times of other epochs count for nothing.
+//
 // A new leader starts from the time that its node had from the previous one. If it has none, the start offsets refer to
-// the time of a site that kept running. No stored time binds the vote, so a time that
-// was wrong has no effect after the clocks are corrected. The clock history keeps it from ending a period early.
+// the time of a site that kept running, and the first time is at least computeMinStartTime. A vote that is too late
+// cannot be told from the end of an outage, so the clock history keeps it from ending a period early.
 type timeSource struct {
 	*control.Clock
 
+	// resetMutex is held from the plan of a reset until the time has followed it. It precedes mutex.
+	resetMutex sync.Mutex
 	// mutex guards the fields below.
 	mutex   sync.Mutex
 	samples map[uint32]clockSample
@@ -52,6 +59,11 @@ type timeSource struct {
 	firstVoteAt time.Time
 	// adjustedAt is when the time last followed a vote.
 	adjustedAt time.Time
+	// recordedNs is a time that the cluster time had reached at recordedAt, or zero in a new cluster.
+	recordedNs int64
+	recordedAt time.Time
+	// activeAt is the time of the last heartbeat or update. Heartbeats before resumesAt are ignored.
+	activeAt, resumesAt time.Time
 }
 
 type clockSample struct {
@@ -61,7 +73,7 @@ type clockSample struct {
 	// It is zero once the two have agreed.
 	startOffsetNs  int64
 	hasStartOffset bool
-	// clusterTimeNs is the node's cluster time, if its wall clock confirms that with or without its steps.
+	// clusterTimeNs is the node's cluster time in the present time epoch, or zero.
 	clusterTimeNs int64
 	// elapsedNs is the node's boot clock plus bootOriginNs, which made it equal to that of the stepDetector at the first sample.
 	elapsedNs, bootOriginNs int64
@@ -81,9 +93,9 @@ func (s clockSample) extrapolateElapsedNs() int64 {
 	return s.elapsedNs + int64(time.Since(s.receivedAt))
 }
 
-// extrapolateClusterTimeNs returns zero if the sample has no cluster time.
-func (s clockSample) extrapolateClusterTimeNs() int64 {
-	if s.clusterTimeNs == 0 {
+// extrapolateConfirmedTimeNs returns the node's cluster time if its wall clock confirms that, with or without its steps, and otherwise zero.
+func (s clockSample) extrapolateConfirmedTimeNs() int64 {
+	if !control.AreClocksClose(s.wallTimeNs, s.clusterTimeNs) && !control.AreClocksClose(s.wallTimeNs-s.stepNs, s.clusterTimeNs) {
 		return 0
 	}
 	return s.clusterTimeNs + int64(time.Since(s.receivedAt))
@@ -100,12 +112,32 @@ func (s *clockSample) setStartOffset(referenceNs int64) {
 	}
 }
 
-func newTimeSource(nodeClock *control.Clock) *timeSource {
-	source := &timeSource{Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}, steps: newStepDetector()}
-	if nowNs := nodeClock.ReadNs(); nowNs != 0 {
-		source.Adjust(nowNs, nowNs)
+// newTimeSource starts from nodeClock if that is in timeEpoch, and from no time before recordedNs.
+func newTimeSource(nodeClock *control.Clock, timeEpoch uint64, recordedNs int64) *timeSource {
+	source := &timeSource{
+		Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}, steps: newStepDetector(),
+		recordedNs: recordedNs, recordedAt: time.Now(), activeAt: time.Now(),
+	}
+	if nowNs, nodeEpoch := nodeClock.ReadWithEpoch(); nowNs != 0 && nodeEpoch == timeEpoch {
+		source.SetTime(max(nowNs, recordedNs), timeEpoch)
 	}
 	return source
+}
+
+// discardTimeAfterPause makes the time unknown if the monotonic clock may have jumped, because no vote would undo that.
+// The nodes' times then establish it again. The caller holds the mutex.
+func (s *timeSource) discardTimeAfterPause() {
+	now := time.Now()
+	if pause := now.Sub(s.activeAt); pause > maxLeaderPause {
+		if nowNs := s.ReadNs(); nowNs != 0 {
+			s.recordedNs = nowNs - int64(pause)
+		}
+		s.DiscardTime()
+		clear(s.samples)
+		s.steps = newStepDetector()
+		s.recordedAt, s.resumesAt, s.firstVoteAt = now, now.Add(queuedHeartbeatTimeout), time.Time{}
+	}
+	s.activeAt = now
 }
 
 // recordHeartbeat samples the sender's clocks. It ignores a delayed heartbeat, because after a
@@ -113,9 +145,10 @@ func newTimeSource(nodeClock *control.Clock) *timeSource {
 func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *controlpb.HeartbeatRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.discardTimeAfterPause()
 	nowNs := s.ReadNs()
 	isDelayed := nowNs != 0 && heartbeat.ClusterTimeNs != 0 && time.Duration(nowNs-heartbeat.ClusterTimeNs) > maxClockSampleDelay
-	if heartbeat.WallTimeNs == 0 || isDelayed {
+	if heartbeat.WallTimeNs == 0 || time.Now().Before(s.resumesAt) || isDelayed {
 		return
 	}
 	sample, found := s.samples[nodeID]
@@ -127,12 +160,12 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 	}
 	sample.elapsedNs = heartbeat.GetBootClockNs() + sample.bootOriginNs
 	sample.wallTimeNs, sample.stepNs, sample.receivedAt = heartbeat.WallTimeNs, heartbeat.WallClockStepNs, time.Now()
-	// The sender's cluster time comes first, so that the nodes can correct a leader that has started from a wrong one.
-	sample.setStartOffset(cmp.Or(heartbeat.ClusterTimeNs, nowNs))
-	sample.clusterTimeNs = 0
-	if control.AreClocksClose(sample.wallTimeNs-sample.stepNs, heartbeat.ClusterTimeNs) || control.AreClocksClose(sample.wallTimeNs, heartbeat.ClusterTimeNs) {
-		sample.clusterTimeNs = heartbeat.ClusterTimeNs
+	sample.clusterTimeNs = heartbeat.ClusterTimeNs
+	if heartbeat.TimeEpoch != m.Header.TimeEpoch { // The sender has missed a reset, which has accepted the steps of the wall clocks.
+		sample.clusterTimeNs, sample.stepNs = 0, 0
 	}
+	// The sender's cluster time comes first, so that the nodes can correct a leader that has started from too early a time.
+	sample.setStartOffset(cmp.Or(sample.clusterTimeNs, nowNs))
 	s.samples[nodeID] = sample
 	if nowNs == 0 {
 		s.followVote(m)
@@ -141,118 +174,68 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 
 // updateTime moves the cluster time to the time that the sites vote for, and returns the clock history that m should have.
 func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterpb.ClockHistory {
+	s.resetMutex.Lock()
+	defer s.resetMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	timeNs := cmp.Or(s.followVote(m), s.ReadNs())
-	return s.steps.planHistory(m, timeNs, s.ReadNs(), isHeaderChanging)
+	s.discardTimeAfterPause()
+	if nowNs, timeEpoch := s.ReadWithEpoch(); nowNs != 0 && timeEpoch < m.Header.TimeEpoch { // A reset has committed after its timeout.
+		s.followReset(m.Header)
+	}
+	return s.steps.planHistory(m, cmp.Or(s.followVote(m), s.ReadNs()), isHeaderChanging)
 }
 
-// followVote returns the time that the sites vote for, or zero. It moves the cluster time there, unless that is a step
-// which the clock history of m lacks: no node may store a time from after such a step.
+// followVote returns the time that the sites vote for, within limitStepBack, or zero. It moves the cluster time there,
+// unless that is a step which the clock history of m lacks: no node may store a time from after such a step.
 func (s *timeSource) followVote(m *cluster.Map) int64 {
 	if elapsedNs := chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateElapsedNs), s.steps.clock.ReadNs()); elapsedNs != 0 {
-		s.steps.clock.Adjust(elapsedNs-int64(maxClockSampleDelay), elapsedNs+int64(maxClockSampleDelay))
+		s.steps.clock.Adjust(elapsedNs-int64(maxClockSampleDelay), elapsedNs+int64(maxClockSampleDelay), 0)
 	}
-	currentNs, wallClocks := s.ReadNs(), s.listSiteClocks(m, clockSample.extrapolateNs)
-	if currentNs == 0 && !s.prepareFirstVote(m, len(wallClocks)) {
+	currentNs, timeEpoch := s.ReadWithEpoch()
+	wallClocks := s.listSiteClocks(m, clockSample.extrapolateNs)
+	if currentNs == 0 && !s.prepareFirstVote(m, wallClocks) {
 		return 0
 	}
 	timeNs := chooseClusterTime(wallClocks, currentNs)
 	if currentNs == 0 || timeNs != 0 && !control.AreClocksClose(timeNs, currentNs) {
-		if !isStepConfirmed(timeNs, wallClocks, s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs)) {
+		if timeNs < currentNs || !isStepConfirmed(timeNs, wallClocks, s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs)) {
 			timeNs = chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateWithoutOffsetsNs), currentNs)
 		}
 	}
 	s.siteTimesNs = nil
-	if timeNs != 0 {
-		if _, isStep := s.steps.compareTime(m.Header.GetClockHistory(), timeNs); !isStep {
-			s.adjustTime(m, timeNs)
+	if timeNs == 0 {
+		if currentNs == 0 && len(wallClocks) >= cluster.SiteCount-1 {
+			s.siteTimesNs = s.listSiteTimes(wallClocks)
 		}
-	} else if currentNs == 0 && len(wallClocks) >= cluster.SiteCount-1 {
-		for _, clocks := range wallClocks {
-			s.siteTimesNs = append(s.siteTimesNs, findMedian(clocks))
-		}
-		slices.Sort(s.siteTimesNs)
+		return 0
+	}
+	timeNs = s.limitStepBack(timeNs, currentNs)
+	if _, isStep := s.steps.compareTime(m.Header.GetClockHistory(), timeNs); !isStep {
+		// m can precede a reset that the time has followed.
+		s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance), max(timeEpoch, m.Header.TimeEpoch))
+		s.adjustedAt = time.Now()
 	}
 	return timeNs
 }
 
-// adjustTime moves the cluster time to timeNs, but only slows it down if that is up to a minute earlier. After such a step,
-// the time floor of a range would give all writes the same Last-Modified until the time had caught up.
-func (s *timeSource) adjustTime(m *cluster.Map, timeNs int64) {
-	currentNs := s.ReadNs()
-	if currentNs == 0 && m.Header.GetClockHistory() != nil {
-		currentNs = s.findRunningTime(m)
+// limitStepBack returns the time to which a vote for timeNs may move the cluster time currentNs, which is zero if unknown.
+func (s *timeSource) limitStepBack(timeNs, currentNs int64) int64 {
+	switch {
+	case currentNs == 0:
+		return max(timeNs, s.computeMinStartTime())
+	case timeNs < currentNs && !control.AreClocksClose(timeNs, currentNs):
+		return currentNs
+	default:
+		return max(timeNs, currentNs-int64(clockTolerance+min(time.Since(s.adjustedAt), time.Second)/slewDivisor))
 	}
-	if currentNs > timeNs+int64(clockTolerance) && control.AreClocksClose(timeNs, currentNs) {
-		timeNs = max(timeNs, currentNs-int64(clockTolerance+min(time.Since(s.adjustedAt), time.Second)/slewDivisor))
-	}
-	s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
-	s.adjustedAt = time.Now()
-}
-
-// prepareFirstVote gives restarted nodes their start offsets from a site that kept the time, and reports whether
-// siteCount sites may establish the unknown time now.
-func (s *timeSource) prepareFirstVote(m *cluster.Map, siteCount int) bool {
-	if m.Header.GetClockHistory() == nil || siteCount < cluster.SiteCount-1 {
-		return true
-	}
-	if s.firstVoteAt.IsZero() {
-		s.firstVoteAt = time.Now()
-	}
-	runningNs := s.findRunningTime(m)
-	for nodeID, sample := range s.samples {
-		if !sample.hasStartOffset {
-			sample.setStartOffset(runningNs)
-			s.samples[nodeID] = sample
-		}
-	}
-	return runningNs != 0 || siteCount == cluster.SiteCount && !s.mayReportRunningTime(m) || time.Since(s.firstVoteAt) >= thirdSiteTimeout
-}
-
-// mayReportRunningTime reports whether the live nodes without a sample could give a site a majority with a cluster time.
-func (s *timeSource) mayReportRunningTime(m *cluster.Map) bool {
-	var margins [cluster.SiteCount]int
-	var isIncomplete [cluster.SiteCount]bool
-	for nodeID, node := range m.Nodes {
-		switch sample, found := s.samples[nodeID]; {
-		case node.State == clusterpb.Node_REMOVED || !found && node.Down:
-		case found && sample.clusterTimeNs == 0:
-			margins[node.Site]--
-		default:
-			margins[node.Site]++
-			isIncomplete[node.Site] = isIncomplete[node.Site] || !found
-		}
-	}
-	for site, margin := range margins {
-		if margin > 0 && isIncomplete[site] {
-			return true
-		}
-	}
-	return false
-}
-
-// findRunningTime returns the cluster time that most nodes of a site have kept. It returns zero if there is none, or
-// two sites disagree. The clock history must confirm it, because a site that was paused or cut off can have a wrong one.
-func (s *timeSource) findRunningTime(m *cluster.Map) (runningNs int64) {
-	for _, clocks := range s.listSiteClocks(m, clockSample.extrapolateClusterTimeNs) {
-		siteNs := findMedian(clocks)
-		if siteNs == 0 || !m.Header.ClockHistory.IsContinuedBy(time.Unix(0, siteNs)) {
-			continue
-		}
-		if runningNs != 0 && !control.AreClocksClose(runningNs, siteNs) {
-			return 0
-		}
-		runningNs = siteNs
-	}
-	return runningNs
 }
 
 // reportTime sets the times in the response to a heartbeat.
 func (s *timeSource) reportTime(response *controlpb.MapResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response.ClusterTimeNs, response.SiteTimesNs = s.ReadNs(), s.siteTimesNs
+	response.ClusterTimeNs, response.TimeEpoch = s.ReadWithEpoch()
+	response.SiteTimesNs = s.siteTimesNs
 }
 
 // isStepConfirmed reports whether all sites show timeNs, and one of them does so without a step. That is the case

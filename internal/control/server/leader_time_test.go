@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -34,8 +35,8 @@ func TestChooseClusterTime(t *testing.T) {
 
 func TestDelayedHeartbeatIsNoClockSample(t *testing.T) {
 	nowNs := time.Now().UnixNano()
-	source := newTimeSource(control.NewClock(time.Now))
-	source.Adjust(nowNs, nowNs)
+	source := newTimeSource(control.NewClock(time.Now), 0, 0)
+	source.SetTime(nowNs, 0)
 	sentNs := nowNs - int64(time.Minute)
 	source.recordHeartbeat(cluster.NewEmptyMap(), 1, &controlpb.HeartbeatRequest{WallTimeNs: sentNs, ClusterTimeNs: sentNs})
 	if offset := source.computeOffset(1); offset != 0 {
@@ -48,7 +49,7 @@ func TestRestartedLeaderIgnoresStepsOfRunningNodes(t *testing.T) {
 	m := cluster.NewEmptyMap()
 	m.Nodes = map[uint32]*clusterpb.Node{1: {Site: 0}, 2: {Site: 1}, 3: {Site: 2}}
 	for _, senderIDs := range [][]uint32{{1, 2, 3}, {2, 3, 1}} {
-		source := newTimeSource(control.NewClock(time.Now))
+		source := newTimeSource(control.NewClock(time.Now), 0, 0)
 		for _, nodeID := range senderIDs {
 			heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: time.Now().UnixNano()}
 			if nodeID != 1 {
@@ -83,8 +84,9 @@ func TestRestartedLeaderUsesOnlyAConfirmedTimeOfARunningSite(t *testing.T) {
 			if test.hasStepBack {
 				m.Header.ClockHistory.ElapsedMs += test.runningOffset.Milliseconds()
 				m.Header.ClockHistory.AddStep(storedTime.UnixMilli())
+				m.Header.TimeEpoch = 1
 			}
-			source := newTimeSource(control.NewClock(time.Now))
+			source := newTimeSource(control.NewClock(time.Now), m.Header.TimeEpoch, storedTime.Add(-maxTimeRecordAge).UnixNano())
 			for _, nodeID := range senderIDs {
 				heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: time.Now().Add(test.restartedOffset).UnixNano()}
 				if nodeID == 3 {
@@ -100,4 +102,127 @@ func TestRestartedLeaderUsesOnlyAConfirmedTimeOfARunningSite(t *testing.T) {
 			}
 		}
 	}
+}
+
+// timeModel is a leader's time source with one node in each site.
+type timeModel struct {
+	*timeSource
+	clusterMap *cluster.Map
+}
+
+func newTimeModel(nodeClock *control.Clock, timeEpoch uint64, recorded time.Time) timeModel {
+	m := cluster.NewEmptyMap()
+	m.Nodes = map[uint32]*clusterpb.Node{1: {Site: 0}, 2: {Site: 1}, 3: {Site: 2}}
+	m.Header.ClusterVersion, m.Header.TimeEpoch = uint32(release.TimeRecords), timeEpoch
+	m.Header.ClockHistory = &clusterpb.ClockHistory{ElapsedMs: recorded.UnixMilli()}
+	return timeModel{newTimeSource(nodeClock, timeEpoch, recorded.UnixNano()), m}
+}
+
+// runFor sends the heartbeats of buildHeartbeat for duration, and requires each reported time to be expectedOffset from the true one.
+func (m timeModel) runFor(t *testing.T, duration, expectedOffset time.Duration, buildHeartbeat func(nodeID uint32, now time.Time) *controlpb.HeartbeatRequest) {
+	t.Helper()
+	response := &controlpb.MapResponse{}
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(membershipInterval) {
+		for nodeID := range m.clusterMap.Nodes {
+			m.recordHeartbeat(m.clusterMap, nodeID, buildHeartbeat(nodeID, time.Now()))
+			m.reportTime(response)
+			if offset := time.Until(time.Unix(0, response.ClusterTimeNs)); response.ClusterTimeNs != 0 && (offset-expectedOffset).Abs() > clockTolerance {
+				t.Fatalf("the cluster time has offset %v, expected %v", offset, expectedOffset)
+			}
+		}
+		m.clusterMap.Header.ClockHistory = m.updateTime(m.clusterMap, false)
+	}
+	if response.ClusterTimeNs == 0 || response.TimeEpoch != m.clusterMap.Header.TimeEpoch {
+		t.Fatalf("the response is {%v}, expected a time of epoch %d", response, m.clusterMap.Header.TimeEpoch)
+	}
+}
+
+func TestRestartedLeaderContinuesFromRunningNodesWhoseClocksAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-10*time.Minute))
+		m.runFor(t, 10*time.Second, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+			return &controlpb.HeartbeatRequest{WallTimeNs: now.Add(-time.Hour).UnixNano(), ClusterTimeNs: now.UnixNano()}
+		})
+	})
+}
+
+func TestRestartedLeaderStartsNeitherBeforeNorBeyondAFreshRecord(t *testing.T) {
+	for _, wallOffset := range []time.Duration{0, -time.Second, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newTimeModel(control.NewClock(time.Now), 0, time.Now())
+			// The time slews toward the wall clocks after the first vote.
+			m.runFor(t, maxTimeRecordAge+membershipInterval, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+				return &controlpb.HeartbeatRequest{WallTimeNs: now.Add(wallOffset).UnixNano()}
+			})
+		})
+	}
+}
+
+func TestLeaderThatMissedAResetDoesNotUndoIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeClock := control.NewClock(time.Now)
+		nodeClock.SetTime(time.Now().Add(time.Hour).UnixNano(), 0)
+		m := newTimeModel(nodeClock, 7, time.Now())
+		m.runFor(t, 10*time.Second, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+			return &controlpb.HeartbeatRequest{WallTimeNs: now.UnixNano(), WallClockStepNs: -int64(time.Hour), ClusterTimeNs: now.Add(time.Hour).UnixNano()}
+		})
+	})
+}
+
+func TestLeaderFollowsAResetThatCommitsAfterItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeClock := control.NewClock(time.Now)
+		nodeClock.SetTime(time.Now().Add(time.Hour).UnixNano(), 0)
+		m := newTimeModel(nodeClock, 0, nodeClock.Now())
+		buildHeartbeat := func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+			return &controlpb.HeartbeatRequest{WallTimeNs: now.UnixNano(), ClusterTimeNs: now.Add(time.Hour).UnixNano()}
+		}
+		m.runFor(t, 5*time.Second, time.Hour, buildHeartbeat)
+		header, _, err := m.planReset(m.clusterMap)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.clusterMap.Header = header
+		m.updateTime(m.clusterMap, false)
+		m.runFor(t, 5*time.Second, 0, buildHeartbeat)
+	})
+}
+
+func TestJumpOfTheLeadersMonotonicClockDoesNotMoveTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeClock := control.NewClock(time.Now)
+		nodeClock.SetTime(time.Now().UnixNano(), 0)
+		m := newTimeModel(nodeClock, 0, time.Now())
+		// The leader measures an hour that does not pass for the nodes.
+		time.Sleep(time.Hour)
+		m.runFor(t, 10*time.Second, -time.Hour, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+			return &controlpb.HeartbeatRequest{WallTimeNs: now.Add(-time.Hour).UnixNano(), ClusterTimeNs: now.Add(-time.Hour).UnixNano()}
+		})
+	})
+}
+
+func TestSmallCorrectionsThatAddUpToAStepOnlySlowTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const correction = -31 * time.Second
+		nodeClock := control.NewClock(time.Now)
+		nodeClock.SetTime(time.Now().UnixNano(), 0)
+		m := newTimeModel(nodeClock, 0, time.Now())
+		for _, offset := range []time.Duration{correction, 2 * correction} {
+			for end := time.Now().Add(6 * time.Minute); time.Now().Before(end); {
+				previousNs := m.ReadNs()
+				time.Sleep(membershipInterval)
+				for nodeID := range m.clusterMap.Nodes {
+					m.recordHeartbeat(m.clusterMap, nodeID, &controlpb.HeartbeatRequest{WallTimeNs: time.Now().Add(offset).UnixNano(), ClusterTimeNs: m.ReadNs()})
+				}
+				m.clusterMap.Header.ClockHistory = m.updateTime(m.clusterMap, false)
+				if advance := time.Duration(m.ReadNs() - previousNs); advance < membershipInterval*3/4 {
+					t.Fatalf("the cluster time advanced by %v in %v", advance, membershipInterval)
+				}
+			}
+		}
+		offset, steps := time.Until(m.Now()), m.clusterMap.Header.ClockHistory.Steps
+		if (offset-2*correction).Abs() > clockTolerance || len(steps) != 1 {
+			t.Errorf("the cluster time has offset %v and the steps %v, expected %v and one step", offset, steps, 2*correction)
+		}
+	})
 }

@@ -58,6 +58,7 @@ func (s *Server) registerHandlers() {
 	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).serveDeletionState)
 	handleOnLeader(s, control.GetStatusMethod, (*leader).getStatus)
 	handleOnLeader(s, control.ConfirmArchiveMethod, (*leader).confirmArchive)
+	handleOnLeader(s, control.ResetTimeMethod, (*leader).resetTime)
 }
 
 func (s *Server) unregisterHandlers() {
@@ -69,6 +70,7 @@ func (s *Server) unregisterHandlers() {
 	control.ReadDeletionStateMethod.Unregister(s.transport)
 	control.GetStatusMethod.Unregister(s.transport)
 	control.ConfirmArchiveMethod.Unregister(s.transport)
+	control.ResetTimeMethod.Unregister(s.transport)
 }
 
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {

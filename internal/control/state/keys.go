@@ -14,6 +14,7 @@ const (
 	prefixResultOrder = 'q'
 	prefixResult      = 'r'
 	prefixSummary     = 's'
+	prefixTimeRecord  = 't'
 	prefixWorkIndex   = 'w'
 )
 

@@ -145,6 +145,9 @@ func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if command.GetRecordTime() != nil && len(command.RequestId) == 0 { // A write of the unchanged counters would enter the change log.
+		return result, nil
+	}
 	return result, m.writeCachedRows(batch) // The change digest does not cover the writes of Flush.
 }
 
@@ -201,6 +204,8 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 		result, err = &controlpb.Result{}, m.applyHints(writer, operation.Hints)
 	case *controlpb.Command_RestoreBucketId:
 		result, err = m.restoreBucket(writer, operation.RestoreBucketId, command.NowMs)
+	case *controlpb.Command_RecordTime:
+		result, err = &controlpb.Result{}, writeRow(writer, []byte{prefixTimeRecord}, operation.RecordTime)
 	default:
 		result = reject(controlpb.Result_INVALID, "the command has no operation")
 	}

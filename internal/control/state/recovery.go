@@ -15,8 +15,10 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// IsResultRow reports whether the row with key serves only to recognize retried requests.
-func IsResultRow(key []byte) bool { return key[0] == prefixResult || key[0] == prefixResultOrder }
+// IsUnarchivedRow reports whether the row with key serves only to recognize retried requests, or is the time record.
+func IsUnarchivedRow(key []byte) bool {
+	return key[0] == prefixResult || key[0] == prefixResultOrder || key[0] == prefixTimeRecord
+}
 
 // IsAccessKeyRow reports whether the row with key holds a secret.
 func IsAccessKeyRow(key []byte) bool {

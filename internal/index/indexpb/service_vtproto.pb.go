@@ -68,6 +68,8 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfMatch = m.IfMatch.CloneVT()
 	r.PartNumber = m.PartNumber
 	r.VersionId = m.VersionId
+	r.OldLocator = m.OldLocator.CloneVT()
+	r.NewLocator = m.NewLocator.CloneVT()
 	r.Marker = m.Marker.CloneVT()
 	r.SplitReason = m.SplitReason
 	r.CellId = m.CellId
@@ -90,20 +92,6 @@ func (m *Arguments) CloneVT() *Arguments {
 		}
 		r.Parts = tmpContainer
 	}
-	if rhs := m.OldLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.OldLocator = vtpb.CloneVT()
-		} else {
-			r.OldLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
-	}
-	if rhs := m.NewLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.NewLocator = vtpb.CloneVT()
-		} else {
-			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
-	}
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -123,11 +111,7 @@ func (m *Arguments) CloneVT() *Arguments {
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*clusterpb.Tag, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Tag }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Tag)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tags = tmpContainer
 	}
@@ -197,24 +181,14 @@ func (m *Relocation) CloneVT() *Relocation {
 		return (*Relocation)(nil)
 	}
 	r := new(Relocation)
+	r.NewLocator = m.NewLocator.CloneVT()
 	r.VersionId = m.VersionId
 	if rhs := m.OldLocators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.OldLocators = tmpContainer
-	}
-	if rhs := m.NewLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.NewLocator = vtpb.CloneVT()
-		} else {
-			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -416,11 +390,7 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Released = tmpContainer
 	}
@@ -457,11 +427,7 @@ func (m *Details) CloneVT() *Details {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -558,11 +524,7 @@ func (m *KeyReferences) CloneVT() *KeyReferences {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -974,18 +936,10 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	if this.VersionId != that.VersionId {
 		return false
 	}
-	if equal, ok := interface{}(this.OldLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.OldLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.OldLocator, that.OldLocator) {
+	if !this.OldLocator.EqualVT(that.OldLocator) {
 		return false
 	}
-	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.NewLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
+	if !this.NewLocator.EqualVT(that.NewLocator) {
 		return false
 	}
 	if !this.Marker.EqualVT(that.Marker) {
@@ -1041,11 +995,7 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 			if q == nil {
 				q = &clusterpb.Tag{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Tag) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1155,20 +1105,12 @@ func (this *Relocation) EqualVT(that *Relocation) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.NewLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
+	if !this.NewLocator.EqualVT(that.NewLocator) {
 		return false
 	}
 	if this.VersionId != that.VersionId {
@@ -1440,13 +1382,7 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.ExtentBytes) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1503,11 +1439,7 @@ func (this *Details) EqualVT(that *Details) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1685,11 +1617,7 @@ func (this *KeyReferences) EqualVT(that *KeyReferences) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -2398,24 +2326,12 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Tags[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Tags[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2
 			i--
@@ -2488,46 +2404,22 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 	}
 	if m.NewLocator != nil {
-		if vtmsg, ok := interface{}(m.NewLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.NewLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
 	if m.OldLocator != nil {
-		if vtmsg, ok := interface{}(m.OldLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.OldLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.OldLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2744,47 +2636,23 @@ func (m *Relocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 	}
 	if m.NewLocator != nil {
-		if vtmsg, ok := interface{}(m.NewLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.NewLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if len(m.OldLocators) > 0 {
 		for iNdEx := len(m.OldLocators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.OldLocators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.OldLocators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.OldLocators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -3302,24 +3170,12 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Released) > 0 {
 		for iNdEx := len(m.Released) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Released[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Released[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Released[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -3489,24 +3345,12 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -3725,24 +3569,12 @@ func (m *KeyReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -4582,23 +4414,11 @@ func (m *Arguments) SizeVT() (n int) {
 		n += 9
 	}
 	if m.OldLocator != nil {
-		if size, ok := interface{}(m.OldLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.OldLocator)
-		}
+		l = m.OldLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewLocator != nil {
-		if size, ok := interface{}(m.NewLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.NewLocator)
-		}
+		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Marker != nil {
@@ -4633,13 +4453,7 @@ func (m *Arguments) SizeVT() (n int) {
 	}
 	if len(m.Tags) > 0 {
 		for _, e := range m.Tags {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4721,24 +4535,12 @@ func (m *Relocation) SizeVT() (n int) {
 	_ = l
 	if len(m.OldLocators) > 0 {
 		for _, e := range m.OldLocators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.NewLocator != nil {
-		if size, ok := interface{}(m.NewLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.NewLocator)
-		}
+		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.VersionId != 0 {
@@ -4931,13 +4733,7 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Released) > 0 {
 		for _, e := range m.Released {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4980,13 +4776,7 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5099,13 +4889,7 @@ func (m *KeyReferences) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5976,16 +5760,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.OldLocator == nil {
 				m.OldLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.OldLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocator); err != nil {
-					return err
-				}
+			if err := m.OldLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -6020,16 +5796,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.NewLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
-					return err
-				}
+			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -6274,16 +6042,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Tags = append(m.Tags, &clusterpb.Tag{})
-			if unmarshal, ok := interface{}(m.Tags[len(m.Tags)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Tags[len(m.Tags)-1]); err != nil {
-					return err
-				}
+			if err := m.Tags[len(m.Tags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 42:
@@ -6811,16 +6571,8 @@ func (m *Relocation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OldLocators = append(m.OldLocators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.OldLocators[len(m.OldLocators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocators[len(m.OldLocators)-1]); err != nil {
-					return err
-				}
+			if err := m.OldLocators[len(m.OldLocators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -6855,16 +6607,8 @@ func (m *Relocation) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.NewLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
-					return err
-				}
+			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -8085,16 +7829,8 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Released = append(m.Released, &clusterpb.ExtentBytes{})
-			if unmarshal, ok := interface{}(m.Released[len(m.Released)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Released[len(m.Released)-1]); err != nil {
-					return err
-				}
+			if err := m.Released[len(m.Released)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -8371,16 +8107,8 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 6:
@@ -9115,16 +8843,8 @@ func (m *KeyReferences) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:

@@ -52,6 +52,16 @@ func (g *group) getLastChange() *backuppb.Position {
 	return g.pending[len(g.pending)-1].Position
 }
 
+// FindLastChange returns a position after which the local replica of groupID has applied no change that the log holds, or nil.
+func (t *tracker) FindLastChange(groupID uint64) *backuppb.Position {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if g := t.groups[groupID]; g != nil {
+		return g.getLastChange()
+	}
+	return nil
+}
+
 func (t *tracker) newBatchLocked(batch *backuppb.ChangeBatch) *pendingBatch {
 	t.lastRecordID++
 	return &pendingBatch{ChangeBatch: batch, recordID: t.lastRecordID, observedTime: time.Now()}

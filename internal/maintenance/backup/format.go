@@ -52,7 +52,7 @@ type Schema struct {
 	// changeDigestMethod returns the receiver's digests at those entries of the request that it has recently applied.
 	changeDigestMethod rpc.Method[*backuppb.AppliedDigestList, *backuppb.AppliedDigestList]
 	ListRowSpans       func(keys *backuppb.KeySpan) []replication.Span
-	// isOmitted selects the rows that only recognize retries, which a recovery fences.
+	// isOmitted selects the rows that only recognize retries, which a recovery fences, and control's time record.
 	isOmitted func(key []byte) bool
 }
 
@@ -76,7 +76,7 @@ var (
 		digestMethod:       rpc.NewMethod[backuppb.DigestReport, rpc.Empty](703, "backup.ReportControlDigest", rpc.ControlNodes),
 		changeDigestMethod: rpc.NewMethod[backuppb.AppliedDigestList, backuppb.AppliedDigestList](705, "backup.ReadControlChangeDigests", rpc.ControlNodes),
 		ListRowSpans:       func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.AllRows()} },
-		isOmitted:          state.IsResultRow,
+		isOmitted:          state.IsUnarchivedRow,
 	}
 )
 

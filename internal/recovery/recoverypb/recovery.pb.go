@@ -199,6 +199,7 @@ type Survivor struct {
 	Position          *backuppb.Position        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"` // Absent if the replica has diverged or is contradicted.
 	IsLeader          bool                      `protobuf:"varint,10,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	UnarchivedSinceMs int64                     `protobuf:"varint,11,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"` // The cluster time from which the log may lack its changes without showing a gap, or zero.
+	LastChange        *backuppb.Position        `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`                         // Of control, if known: the entries after it have changed no row that the log holds.
 	IsAbandoned       bool                      `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                     // An AbandonRequest has stopped it.
 	LastIndex         uint64                    `protobuf:"varint,51,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`                           // With last_term, the end of the log of an abandoned replica.
 	LastTerm          uint64                    `protobuf:"varint,52,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -262,6 +263,13 @@ func (x *Survivor) GetUnarchivedSinceMs() int64 {
 		return x.UnarchivedSinceMs
 	}
 	return 0
+}
+
+func (x *Survivor) GetLastChange() *backuppb.Position {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
 }
 
 func (x *Survivor) GetIsAbandoned() bool {
@@ -499,6 +507,7 @@ type Base struct {
 	SurvivorNodeId   uint32                 `protobuf:"varint,5,opt,name=survivor_node_id,json=survivorNodeId,proto3" json:"survivor_node_id,omitempty"`
 	SurvivorGroupId  uint64                 `protobuf:"varint,6,opt,name=survivor_group_id,json=survivorGroupId,proto3" json:"survivor_group_id,omitempty"`
 	ReplayFromMs     int64                  `protobuf:"varint,12,opt,name=replay_from_ms,json=replayFromMs,proto3" json:"replay_from_ms,omitempty"`              // If not zero, changes from this cluster time on are replayed even if the base has them.
+	LastChange       *backuppb.Position     `protobuf:"bytes,13,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`                       // As in Survivor.
 	IgnoresLog       bool                   `protobuf:"varint,50,opt,name=ignores_log,json=ignoresLog,proto3" json:"ignores_log,omitempty"`                      // The log after position can belong to another history.
 	WitnessNodeIds   []uint32               `protobuf:"varint,51,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"` // They have the survivor's group at the same position. Two replicas must agree on each row.
 	RequiredPosition *backuppb.Position     `protobuf:"bytes,52,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`     // That of a newer survivor without a witness. The log must reach it.
@@ -585,6 +594,13 @@ func (x *Base) GetReplayFromMs() int64 {
 		return x.ReplayFromMs
 	}
 	return 0
+}
+
+func (x *Base) GetLastChange() *backuppb.Position {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
 }
 
 func (x *Base) GetIgnoresLog() bool {
@@ -1181,13 +1197,15 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x0funmapped_fences\x185 \x03(\v2-.tristore.recovery.Survey.UnmappedFencesEntryR\x0eunmappedFences\x1aA\n" +
 	"\x13UnmappedFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
 	"\tis_leader\x18\n" +
 	" \x01(\bR\bisLeader\x12.\n" +
-	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\x12!\n" +
+	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\x12:\n" +
+	"\vlast_change\x18\f \x01(\v2\x19.tristore.backup.PositionR\n" +
+	"lastChange\x12!\n" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x12\x1d\n" +
 	"\n" +
 	"last_index\x183 \x01(\x04R\tlastIndex\x12\x1b\n" +
@@ -1203,7 +1221,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\x90\x04\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xcc\x04\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1213,7 +1231,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"checkpoint\x12(\n" +
 	"\x10survivor_node_id\x18\x05 \x01(\rR\x0esurvivorNodeId\x12*\n" +
 	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\x12$\n" +
-	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\x12\x1f\n" +
+	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\x12:\n" +
+	"\vlast_change\x18\r \x01(\v2\x19.tristore.backup.PositionR\n" +
+	"lastChange\x12\x1f\n" +
 	"\vignores_log\x182 \x01(\bR\n" +
 	"ignoresLog\x12(\n" +
 	"\x10witness_node_ids\x183 \x03(\rR\x0ewitnessNodeIds\x12F\n" +
@@ -1316,24 +1336,26 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	15, // 1: tristore.recovery.Survey.unmapped_fences:type_name -> tristore.recovery.Survey.UnmappedFencesEntry
 	16, // 2: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
 	17, // 3: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	18, // 4: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
-	18, // 5: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	17, // 6: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	19, // 7: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	17, // 8: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
-	16, // 9: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	7,  // 10: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	20, // 11: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	21, // 12: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	22, // 13: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
-	18, // 14: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	23, // 15: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	17, // 16: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 4: tristore.recovery.Survivor.last_change:type_name -> tristore.backup.Position
+	18, // 5: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	18, // 6: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	17, // 7: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	19, // 8: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	17, // 9: tristore.recovery.Base.last_change:type_name -> tristore.backup.Position
+	17, // 10: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
+	16, // 11: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	7,  // 12: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	20, // 13: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	21, // 14: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	22, // 15: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	18, // 16: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	23, // 17: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	17, // 18: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }

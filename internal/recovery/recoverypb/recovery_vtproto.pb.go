@@ -88,6 +88,7 @@ func (m *Survivor) CloneVT() *Survivor {
 	r.Position = m.Position.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
+	r.LastChange = m.LastChange.CloneVT()
 	r.IsAbandoned = m.IsAbandoned
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
@@ -191,6 +192,7 @@ func (m *Base) CloneVT() *Base {
 	r.SurvivorNodeId = m.SurvivorNodeId
 	r.SurvivorGroupId = m.SurvivorGroupId
 	r.ReplayFromMs = m.ReplayFromMs
+	r.LastChange = m.LastChange.CloneVT()
 	r.IgnoresLog = m.IgnoresLog
 	r.RequiredPosition = m.RequiredPosition.CloneVT()
 	r.ForkVersion = m.ForkVersion
@@ -533,6 +535,9 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	if this.UnarchivedSinceMs != that.UnarchivedSinceMs {
 		return false
 	}
+	if !this.LastChange.EqualVT(that.LastChange) {
+		return false
+	}
 	if this.IsAbandoned != that.IsAbandoned {
 		return false
 	}
@@ -676,6 +681,9 @@ func (this *Base) EqualVT(that *Base) bool {
 		return false
 	}
 	if this.ReplayFromMs != that.ReplayFromMs {
+		return false
+	}
+	if !this.LastChange.EqualVT(that.LastChange) {
 		return false
 	}
 	if this.IgnoresLog != that.IgnoresLog {
@@ -1237,6 +1245,16 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.LastChange != nil {
+		size, err := m.LastChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.UnarchivedSinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedSinceMs))
 		i--
@@ -1550,6 +1568,16 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.LastChange != nil {
+		size, err := m.LastChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.ReplayFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayFromMs))
@@ -2238,6 +2266,10 @@ func (m *Survivor) SizeVT() (n int) {
 	if m.UnarchivedSinceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnarchivedSinceMs))
 	}
+	if m.LastChange != nil {
+		l = m.LastChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsAbandoned {
 		n += 3
 	}
@@ -2347,6 +2379,10 @@ func (m *Base) SizeVT() (n int) {
 	}
 	if m.ReplayFromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplayFromMs))
+	}
+	if m.LastChange != nil {
+		l = m.LastChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IgnoresLog {
 		n += 3
@@ -3155,6 +3191,42 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastChange == nil {
+				m.LastChange = &backuppb.Position{}
+			}
+			if err := m.LastChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAbandoned", wireType)
@@ -3830,6 +3902,42 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastChange == nil {
+				m.LastChange = &backuppb.Position{}
+			}
+			if err := m.LastChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresLog", wireType)

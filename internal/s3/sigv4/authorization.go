@@ -51,8 +51,6 @@ type Authorization struct {
 	PayloadHash string
 	// Presigned is true if the signature is in the query string.
 	Presigned bool
-	// SignedAt is set for a presigned URL or a form, and ExpiresAt for a presigned URL.
-	SignedAt, ExpiresAt time.Time
 
 	scope         string
 	timestamp     string
@@ -87,9 +85,8 @@ func ParseForm(fields map[string]string) (Authorization, error) {
 	case fields["x-amz-signature"] == "" && fields["policy"] == "":
 		return Authorization{}, ErrAnonymous
 	}
-	signingTime, err := time.Parse(TimeFormat, fields["x-amz-date"])
-	authorization := Authorization{SignedAt: signingTime, timestamp: fields["x-amz-date"]}
-	if err != nil {
+	authorization := Authorization{timestamp: fields["x-amz-date"]}
+	if _, err := time.Parse(TimeFormat, authorization.timestamp); err != nil {
 		return Authorization{}, fmt.Errorf("%w: x-amz-date %q is not in the format %s", ErrMalformedForm, authorization.timestamp, TimeFormat)
 	}
 	if err := authorization.setFields(fields["x-amz-algorithm"], fields["x-amz-credential"], fields["x-amz-signature"]); err != nil {
@@ -171,8 +168,7 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 	if maxSeconds := int64(MaxPresignedLifetime / time.Second); lifetimeSeconds < 1 || lifetimeSeconds > maxSeconds {
 		return Authorization{}, fmt.Errorf("%w: X-Amz-Expires is %d, expected 1 to %d", ErrExpired, lifetimeSeconds, maxSeconds)
 	}
-	authorization.SignedAt, authorization.ExpiresAt = signingTime, signingTime.Add(time.Duration(lifetimeSeconds)*time.Second)
-	if signingTime.Sub(now) > MaxClockSkew || now.After(authorization.ExpiresAt) {
+	if signingTime.Sub(now) > MaxClockSkew || now.Sub(signingTime) > time.Duration(lifetimeSeconds)*time.Second {
 		return Authorization{}, fmt.Errorf("%w: X-Amz-Date %s, X-Amz-Expires %d, server time %s",
 			ErrExpired, authorization.timestamp, lifetimeSeconds, now.UTC().Format(TimeFormat))
 	}

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	timeRecordInterval = 2 * time.Second
+	// maxTimeRecordAge is how far the cluster time can be beyond its record while control has a quorum. A leader without
+	// a time waits at most this long for nodes that have kept it, so the record plus the wait is never in the future.
+	maxTimeRecordAge = 2 * timeRecordInterval
+)
+
+// runTimeRecords stores the cluster time, so that a restart with clocks that are behind does not step it back.
+func (l *leader) runTimeRecords(ctx context.Context) {
+	for recordedMs := int64(0); ; {
+		nowNs, timeEpoch := l.timeSource.readTimeToRecord()
+		record := &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}
+		isDue := cluster.Duration(record.TimeMs-recordedMs).Abs() >= timeRecordInterval-control.RetryInterval
+		if nowNs != 0 && isDue && l.getMap().Supports(release.TimeRecords) {
+			if _, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RecordTime{RecordTime: record}}); err == nil {
+				recordedMs = record.TimeMs
+			}
+		}
+		if !timing.Sleep(ctx, control.RetryInterval) {
+			return
+		}
+	}
+}
+
+func (s *timeSource) readTimeToRecord() (nowNs int64, timeEpoch uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discardTimeAfterPause()
+	return s.ReadWithEpoch()
+}
+
+// loadTimeSource sets l.timeSource. The local map must include the commands of earlier terms.
+func (l *leader) loadTimeSource(ctx context.Context) error {
+	view, err := l.host.Read(ctx, control.GroupID)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	header := l.getMap().Header
+	recordedMs, err := state.ReadRecordedTimeMs(view, header)
+	if err != nil {
+		return err
+	}
+	l.timeSource = newTimeSource(l.config.Client.Clock(), header.TimeEpoch, int64(cluster.Duration(recordedMs)))
+	return nil
+}
+
+// prepareFirstVote gives restarted nodes their start offsets from a site that kept the time, and reports whether
+// the sites with wallClocks may establish the unknown time now.
+func (s *timeSource) prepareFirstVote(m *cluster.Map, wallClocks [][]int64) bool {
+	if s.recordedNs == 0 || len(wallClocks) < cluster.SiteCount-1 {
+		return true
+	}
+	if s.firstVoteAt.IsZero() {
+		s.firstVoteAt = time.Now()
+	}
+	runningNs := s.findRunningTime(m)
+	for nodeID, sample := range s.samples {
+		if !sample.hasStartOffset {
+			sample.setStartOffset(runningNs)
+			s.samples[nodeID] = sample
+		}
+	}
+	if runningNs != 0 || time.Since(s.firstVoteAt) >= maxTimeRecordAge {
+		return true
+	}
+	return len(wallClocks) == cluster.SiteCount && s.hasEverySample(m) && chooseClusterTime(wallClocks, 0) >= s.recordedNs+int64(maxTimeRecordAge)
+}
+
+// hasEverySample reports whether no live node may yet report a cluster time.
+func (s *timeSource) hasEverySample(m *cluster.Map) bool {
+	for nodeID, node := range m.Nodes {
+		if _, found := s.samples[nodeID]; !found && !node.Down && node.State != clusterpb.Node_REMOVED {
+			return false
+		}
+	}
+	return true
+}
+
+// findRunningTime returns the cluster time that most nodes of a site have kept. It returns zero if there is none, or
+// two sites disagree. The record must confirm it, because the clocks of a suspended machine can stop.
+func (s *timeSource) findRunningTime(m *cluster.Map) (runningNs int64) {
+	for _, clocks := range s.listSiteClocks(m, clockSample.extrapolateConfirmedTimeNs) {
+		siteNs := findMedian(clocks)
+		if siteNs == 0 || siteNs < s.recordedNs {
+			continue
+		}
+		if runningNs != 0 && !control.AreClocksClose(runningNs, siteNs) {
+			return 0
+		}
+		runningNs = siteNs
+	}
+	return runningNs
+}
+
+// computeMinStartTime returns a time that the cluster time has certainly reached: the record plus the time since it
+// was read, or the median of the nodes that have kept the cluster time. One such node is not enough.
+func (s *timeSource) computeMinStartTime() int64 {
+	var minNs int64
+	if s.recordedNs != 0 {
+		minNs = s.recordedNs + int64(time.Since(s.recordedAt))
+	}
+	var runningTimesNs []int64
+	for _, sample := range s.samples {
+		if sample.clusterTimeNs != 0 {
+			runningTimesNs = append(runningTimesNs, sample.clusterTimeNs+int64(time.Since(sample.receivedAt)))
+		}
+	}
+	if len(runningTimesNs) > 1 {
+		minNs = max(minNs, findMedian(runningTimesNs))
+	}
+	return minNs
+}
+
+// listSiteTimes returns the vote of each site in ascending order. Gateways check expiries against the last element,
+// so computeMinStartTime follows if it is later.
+func (s *timeSource) listSiteTimes(wallClocks [][]int64) (timesNs []int64) {
+	for _, clocks := range wallClocks {
+		timesNs = append(timesNs, findMedian(clocks))
+	}
+	slices.Sort(timesNs)
+	if minNs := s.computeMinStartTime(); minNs > timesNs[len(timesNs)-1] {
+		timesNs = append(timesNs, minNs)
+	}
+	return timesNs
+}
