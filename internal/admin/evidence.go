@@ -38,7 +38,7 @@ func (s *Service) takeSnapshot(ctx context.Context) *health.Snapshot {
 	var calls sync.WaitGroup
 	calls.Go(func() { evidence.IndexSurvey = s.surveyIndexStores(ctx) })
 	calls.Go(func() {
-		evidence.ControlSurvey = s.surveyStores(ctx, reportControlStoreMethod, (*clusterpb.Roles).GetControl)
+		evidence.ControlSurvey = s.surveyStores(ctx, true, (*clusterpb.Roles).GetControl)
 	})
 	s.addControlStatus(ctx, &evidence)
 	calls.Wait()
@@ -78,12 +78,12 @@ func (s *Service) addControlStatus(ctx context.Context, evidence *health.Evidenc
 }
 
 func (s *Service) surveyIndexStores(ctx context.Context) health.Survey {
-	return s.surveyStores(ctx, reportIndexStoreMethod, (*clusterpb.Roles).GetIndex)
+	return s.surveyStores(ctx, false, (*clusterpb.Roles).GetIndex)
 }
 
 // surveyStores runs the rounds of a survey. It waits for the timeout of a node at most once, and asks
 // the nodes that the map marks as down only when it searches for followers.
-func (s *Service) surveyStores(ctx context.Context, method reportMethod, hasRole func(*clusterpb.Roles) bool) health.Survey {
+func (s *Service) surveyStores(ctx context.Context, isControlStore bool, hasRole func(*clusterpb.Roles) bool) health.Survey {
 	var survey health.Survey
 	hasTimedOut := map[uint32]bool{}
 	for _, delay := range surveyDelays {
@@ -99,7 +99,7 @@ func (s *Service) surveyStores(ctx context.Context, method reportMethod, hasRole
 			}
 		}
 		results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
-			return method.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
+			return s.fetchReport(ctx, &adminpb.RelayedReportRequest{TargetNodeId: nodeID, IsControlStore: isControlStore, Request: request})
 		})
 		reports := map[uint32]*adminpb.StoreStatus{}
 		for index, result := range results {

@@ -1,14 +1,15 @@
 package admin_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestSiteBetweenAFailedLinkIsNotSafeToStop(t *testing.T) {
@@ -35,7 +36,6 @@ func TestSiteBetweenAFailedLinkIsNotSafeToStop(t *testing.T) {
 	})
 }
 
-// The serving node gets no report from the leader, but its reads are relayed.
 func TestScansSucceedWithTheLeaderBehindAFailedLink(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		f.cutLinkToIndexLeader()
@@ -49,13 +49,47 @@ func TestScansSucceedWithTheLeaderBehindAFailedLink(t *testing.T) {
 }
 
 func TestHealthReportsNoOutageWithTheLeaderBehindAFailedLink(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `health reports INDEX_UNAVAILABLE`, IsIntermittent: true})
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		f.cutLinkToIndexLeader()
 		for _, finding := range call(f, adminapi.GetStatus, adminapi.Empty{}).Findings {
 			if finding.ID == "INDEX_UNAVAILABLE" {
 				f.t.Errorf("health reports INDEX_UNAVAILABLE for %v, whose requests are relayed", finding.Affected)
 			}
+		}
+	})
+}
+
+// The leader keeps a quorum with the third site.
+func TestEverySiteReportsAFailedLinkBetweenTwoSitesAlike(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		leaderName := call(f, adminapi.ListRanges, adminapi.Empty{}).Ranges[0].Leader
+		leaderSite := slices.Index(f.listNames(f.ListNodes()...), leaderName) % cluster.SiteCount
+		f.Network.Partition(f.ListNodeIDs(f.ListSite(leaderSite)...), f.ListNodeIDs(f.ListSite((leaderSite+1)%cluster.SiteCount)...))
+		time.Sleep(30 * time.Second)
+		var descriptions []string
+		for site := range cluster.SiteCount {
+			f.client = f.NewAdminClient(f.ListSite(site)[0])
+			var findingIDs []string
+			for _, finding := range call(f, adminapi.GetStatus, adminapi.Empty{}).Findings {
+				findingIDs = append(findingIDs, finding.ID)
+			}
+			listed := call(f, adminapi.ListRanges, adminapi.Empty{}).Ranges[0]
+			descriptions = append(descriptions, fmt.Sprint(findingIDs, listed.State, listed.Leader))
+		}
+		if len(slices.Compact(descriptions)) != 1 || !strings.Contains(descriptions[0], "LINK_DOWN") || strings.Contains(descriptions[0], "UNAVAILABLE") {
+			f.t.Errorf("the sites report %q, expected LINK_DOWN and no outage from each", descriptions)
+		}
+	})
+}
+
+func TestRangeBehindAFailedLinkHasItsLeadersStatus(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		call(f, adminapi.SplitRanges, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{"a"}})
+		time.Sleep(10 * time.Second)
+		f.cutLinkToIndexLeader()
+		// Only the leader reports the splits.
+		if listed := call(f, adminapi.ListRanges, adminapi.Empty{}).Ranges[1]; listed.State != adminapi.RangeServing || len(listed.Splits) == 0 {
+			f.t.Errorf("the range is %+v, expected a serving one with its split", listed)
 		}
 	})
 }

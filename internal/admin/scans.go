@@ -117,13 +117,12 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	}
 }
 
-// checkRangesReadable returns an error if a range serves no reads. A survey omits the leaders behind a failed link, whereas reads are relayed.
+// checkRangesReadable returns an error if a range serves no reads.
 func (s *Service) checkRangesReadable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	survey := s.surveyIndexStores(ctx)
-	// A floor of zero changes nothing, but needs a read of every range.
-	if len(survey.FindUnservedSpans()) > 0 && s.Index.RaiseEpochFloorEverywhere(ctx, 0) != nil {
+	if len(survey.FindUnservedSpans()) > 0 {
 		return fmt.Errorf("%w: some key spans answer no read, so their objects cannot be listed; 'tristore admin ranges' shows the spans", index.ErrUnavailable)
 	}
 	return nil

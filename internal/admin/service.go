@@ -90,6 +90,7 @@ func NewService(config Config) *Service {
 	attestMethod.Handle(config.Transport, service.attestStores)
 	reportIndexStoreMethod.Handle(config.Transport, service.reportIndexStore)
 	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
+	relayReportMethod.Handle(config.Transport, service.fetchReportDirectly)
 	reportUsageMethod.Handle(config.Transport, service.reportUsage)
 	pingMethod.Handle(config.Transport, service.handlePing)
 	return service

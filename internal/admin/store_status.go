@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
@@ -17,7 +19,26 @@ var (
 	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore", rpc.AnyNode)
 	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore", rpc.AnyNode)
 	pingMethod               = rpc.NewMethod[rpc.Empty, adminpb.PingResponse](812, "admin.Ping", rpc.AnyNode)
+	relayReportMethod        = rpc.NewMethod[adminpb.RelayedReportRequest, adminpb.StoreStatus](813, "admin.RelayReport", rpc.AnyNode)
 )
+
+// fetchReport gets a store's report like a gateway's request: directly, or through the third site.
+func (s *Service) fetchReport(ctx context.Context, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
+	return cluster.CallWithRelay(ctx, s.Control.Map(), s.Transport, request.TargetNodeId, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
+		if nodeID == request.TargetNodeId {
+			return s.fetchReportDirectly(ctx, request)
+		}
+		return relayReportMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
+	})
+}
+
+func (s *Service) fetchReportDirectly(ctx context.Context, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
+	method := reportIndexStoreMethod
+	if request.IsControlStore {
+		method = reportControlStoreMethod
+	}
+	return method.Call(ctx, s.Transport, request.TargetNodeId, rpc.LaneMetadata, cmp.Or(request.Request, &replicationpb.ReportRequest{}))
+}
 
 func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
 	server := s.IndexServer()

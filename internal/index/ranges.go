@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
@@ -92,7 +93,7 @@ func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequ
 			continue
 		}
 		calls.Go(func() {
-			response, err := indexpb.ListRangesMethod.Call(ctx, c.config.Transport, node.Id, rpc.LaneMetadata, request)
+			response, err := c.listStoreRanges(ctx, node.Id, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			lastErr = cmp.Or(err, lastErr)
@@ -111,6 +112,20 @@ func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequ
 		statuses = append(statuses, mergeReports(byStartKey[startKey]))
 	}
 	return statuses, nil
+}
+
+// listStoreRanges needs no relay for routes, which every replica has.
+func (c *Client) listStoreRanges(ctx context.Context, targetID uint32, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
+	call := func(ctx context.Context, nodeID uint32) (*indexpb.RangeStatusList, error) {
+		if nodeID != targetID {
+			return indexpb.ListRangesMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, &indexpb.ListRangesRequest{TargetNodeId: targetID})
+		}
+		return indexpb.ListRangesMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, request)
+	}
+	if request.RoutesOnly {
+		return call(ctx, targetID)
+	}
+	return cluster.CallWithRelay(ctx, c.config.Source.Map(), c.config.Transport, targetID, call)
 }
 
 // mergeReports returns the freshest report on a range, with the reads that the other replicas have served.

@@ -111,6 +111,67 @@ func (x *StoreStatus) GetReplicaRecoveryLagMs() int64 {
 	return 0
 }
 
+// RelayedReportRequest asks the receiver for the StoreStatus of another node.
+type RelayedReportRequest struct {
+	state          protoimpl.MessageState       `protogen:"open.v1"`
+	TargetNodeId   uint32                       `protobuf:"varint,1,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	IsControlStore bool                         `protobuf:"varint,2,opt,name=is_control_store,json=isControlStore,proto3" json:"is_control_store,omitempty"`
+	Request        *replicationpb.ReportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RelayedReportRequest) Reset() {
+	*x = RelayedReportRequest{}
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedReportRequest) ProtoMessage() {}
+
+func (x *RelayedReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedReportRequest.ProtoReflect.Descriptor instead.
+func (*RelayedReportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedReportRequest) GetTargetNodeId() uint32 {
+	if x != nil {
+		return x.TargetNodeId
+	}
+	return 0
+}
+
+func (x *RelayedReportRequest) GetIsControlStore() bool {
+	if x != nil {
+		return x.IsControlStore
+	}
+	return false
+}
+
+func (x *RelayedReportRequest) GetRequest() *replicationpb.ReportRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type IndexUsage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes           uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`                                                                                                            // Of all local replicas.
@@ -122,7 +183,7 @@ type IndexUsage struct {
 
 func (x *IndexUsage) Reset() {
 	*x = IndexUsage{}
-	mi := &file_internal_admin_adminpb_report_proto_msgTypes[1]
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +195,7 @@ func (x *IndexUsage) String() string {
 func (*IndexUsage) ProtoMessage() {}
 
 func (x *IndexUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_admin_adminpb_report_proto_msgTypes[1]
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +208,7 @@ func (x *IndexUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexUsage.ProtoReflect.Descriptor instead.
 func (*IndexUsage) Descriptor() ([]byte, []int) {
-	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{1}
+	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IndexUsage) GetSizeBytes() uint64 {
@@ -183,7 +244,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +256,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +269,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{2}
+	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PingResponse) GetWorkingDriveIds() []uint64 {
@@ -238,7 +299,11 @@ const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\x0fsilent_node_ids\x18\x04 \x03(\rR\rsilentNodeIds\x123\n" +
 	"\x16leader_recovery_lag_ms\x18\n" +
 	" \x01(\x03R\x13leaderRecoveryLagMs\x125\n" +
-	"\x17replica_recovery_lag_ms\x18\v \x01(\x03R\x14replicaRecoveryLagMs\"\x88\x02\n" +
+	"\x17replica_recovery_lag_ms\x18\v \x01(\x03R\x14replicaRecoveryLagMs\"\xa5\x01\n" +
+	"\x14RelayedReportRequest\x12$\n" +
+	"\x0etarget_node_id\x18\x01 \x01(\rR\ftargetNodeId\x12(\n" +
+	"\x10is_control_store\x18\x02 \x01(\bR\x0eisControlStore\x12=\n" +
+	"\arequest\x18\x03 \x01(\v2#.tristore.replication.ReportRequestR\arequest\"\x88\x02\n" +
 	"\n" +
 	"IndexUsage\x12\x1d\n" +
 	"\n" +
@@ -264,23 +329,26 @@ func file_internal_admin_adminpb_report_proto_rawDescGZIP() []byte {
 	return file_internal_admin_adminpb_report_proto_rawDescData
 }
 
-var file_internal_admin_adminpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_admin_adminpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_admin_adminpb_report_proto_goTypes = []any{
-	(*StoreStatus)(nil),               // 0: tristore.admin.StoreStatus
-	(*IndexUsage)(nil),                // 1: tristore.admin.IndexUsage
-	(*PingResponse)(nil),              // 2: tristore.admin.PingResponse
-	nil,                               // 3: tristore.admin.IndexUsage.SplitBlockedReasonsEntry
-	(*replicationpb.StoreReport)(nil), // 4: tristore.replication.StoreReport
+	(*StoreStatus)(nil),                 // 0: tristore.admin.StoreStatus
+	(*RelayedReportRequest)(nil),        // 1: tristore.admin.RelayedReportRequest
+	(*IndexUsage)(nil),                  // 2: tristore.admin.IndexUsage
+	(*PingResponse)(nil),                // 3: tristore.admin.PingResponse
+	nil,                                 // 4: tristore.admin.IndexUsage.SplitBlockedReasonsEntry
+	(*replicationpb.StoreReport)(nil),   // 5: tristore.replication.StoreReport
+	(*replicationpb.ReportRequest)(nil), // 6: tristore.replication.ReportRequest
 }
 var file_internal_admin_adminpb_report_proto_depIdxs = []int32{
-	4, // 0: tristore.admin.StoreStatus.report:type_name -> tristore.replication.StoreReport
-	1, // 1: tristore.admin.StoreStatus.usage:type_name -> tristore.admin.IndexUsage
-	3, // 2: tristore.admin.IndexUsage.split_blocked_reasons:type_name -> tristore.admin.IndexUsage.SplitBlockedReasonsEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: tristore.admin.StoreStatus.report:type_name -> tristore.replication.StoreReport
+	2, // 1: tristore.admin.StoreStatus.usage:type_name -> tristore.admin.IndexUsage
+	6, // 2: tristore.admin.RelayedReportRequest.request:type_name -> tristore.replication.ReportRequest
+	4, // 3: tristore.admin.IndexUsage.split_blocked_reasons:type_name -> tristore.admin.IndexUsage.SplitBlockedReasonsEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_admin_adminpb_report_proto_init() }
@@ -294,7 +362,7 @@ func file_internal_admin_adminpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_admin_adminpb_report_proto_rawDesc), len(file_internal_admin_adminpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2235,7 +2235,8 @@ func (x *LookupRequest) GetIncludeFollowing() bool {
 
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoutesOnly    bool                   `protobuf:"varint,1,opt,name=routes_only,json=routesOnly,proto3" json:"routes_only,omitempty"` // Omits the load, the size and the splits. A store of the previous release ignores it.
+	RoutesOnly    bool                   `protobuf:"varint,1,opt,name=routes_only,json=routesOnly,proto3" json:"routes_only,omitempty"`         // Omits the load, the size and the splits. A store of the previous release ignores it.
+	TargetNodeId  uint32                 `protobuf:"varint,2,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"` // If set, the receiver relays the request to that node. It needs cluster version 6.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2275,6 +2276,13 @@ func (x *ListRangesRequest) GetRoutesOnly() bool {
 		return x.RoutesOnly
 	}
 	return false
+}
+
+func (x *ListRangesRequest) GetTargetNodeId() uint32 {
+	if x != nil {
+		return x.TargetNodeId
+	}
+	return 0
 }
 
 type RangeStatusList struct {
@@ -2956,10 +2964,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\"P\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
-	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"4\n" +
+	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"Z\n" +
 	"\x11ListRangesRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"F\n" +
+	"routesOnly\x12$\n" +
+	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x89\x04\n" +
 	"\vRangeStatus\x12+\n" +

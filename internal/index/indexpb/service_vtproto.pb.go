@@ -670,6 +670,7 @@ func (m *ListRangesRequest) CloneVT() *ListRangesRequest {
 	}
 	r := new(ListRangesRequest)
 	r.RoutesOnly = m.RoutesOnly
+	r.TargetNodeId = m.TargetNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1828,6 +1829,9 @@ func (this *ListRangesRequest) EqualVT(that *ListRangesRequest) bool {
 		return false
 	}
 	if this.RoutesOnly != that.RoutesOnly {
+		return false
+	}
+	if this.TargetNodeId != that.TargetNodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3891,6 +3895,11 @@ func (m *ListRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetNodeId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.RoutesOnly {
 		i--
 		if m.RoutesOnly {
@@ -5023,6 +5032,9 @@ func (m *ListRangesRequest) SizeVT() (n int) {
 	_ = l
 	if m.RoutesOnly {
 		n += 2
+	}
+	if m.TargetNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9628,6 +9640,25 @@ func (m *ListRangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RoutesOnly = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetNodeId", wireType)
+			}
+			m.TargetNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

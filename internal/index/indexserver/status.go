@@ -6,10 +6,14 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // handleListRanges reports every local replica, so that a range without a leader is listed too.
-func (s *Server) handleListRanges(_ context.Context, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
+func (s *Server) handleListRanges(ctx context.Context, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
+	if request.TargetNodeId != 0 {
+		return indexpb.ListRangesMethod.Call(ctx, s.config.Transport, request.TargetNodeId, rpc.LaneMetadata, &indexpb.ListRangesRequest{RoutesOnly: request.RoutesOnly})
+	}
 	list := new(indexpb.RangeStatusList)
 	for _, replica := range s.host.ListReplicas() {
 		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
