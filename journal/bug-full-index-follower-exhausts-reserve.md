@@ -18,9 +18,13 @@ A suspended follower soon needs a snapshot, which it has no space for, so two of
 Suspending at most one was not tried: with a site and a drive gone, that follower is still needed.
 Without a spare, each PUT must be stored by that follower, withheld from it, or refused. Withholding loses its vote earlier than a full drive does, and refusing breaks the promise that five voters with space suffice.
 
+That promise was then given up. One full follower is the drive failure that a range tolerates beside a site, but four were not: with them gone, any further failure stopped reads.
+A range now refuses PUTs from its second full voter on. Counting only live voters would let followers fill and fail one after another, so a silent store counts with its last report.
+
 ## Test
-`TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace`.
+`TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace`, `TestPutsAreRefusedFromTheSecondFullIndexDriveOn`, `TestFullIndexDriveWhoseStoreHasStoppedStillCounts`.
+The second replaces the tests that four full voters accept PUTs, and that the first one stores none.
 
 ## Cost
-One more field in a heartbeat, which release 0.3.0 ignores. Without a large enough spare in its site, a full follower can still exhaust its reserve.
-That remains open: `TestFullIndexFollowerWithoutASpareStoresNoFurtherObjects`, marked as expected to fail, shows a follower that applies every PUT while its drive reports no free byte.
+One more field in a heartbeat. Two full drives of a cell stop its PUTs until a spare replaces one, after at least a minute. Without a large enough spare in its site, the first can still exhaust its reserve.
+A leader that has restarted since does not know why that store is silent.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace(t *testing.T) {
@@ -39,29 +37,5 @@ func TestVoterWithAFullIndexDriveIsReplacedByASpareWithSpace(t *testing.T) {
 		isFull[spareIndex].Store(false)
 		time.Sleep(15 * time.Second)
 		requireMember(spareIndex, voterIndex)
-	})
-}
-
-func TestFullIndexFollowerWithoutASpareStoresNoFurtherObjects(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full follower applied \d+ entries`})
-	synctest.Test(t, func(t *testing.T) {
-		const objectCount = 50
-		var isFull [9]atomic.Bool
-		c := testcluster.New(t, testcluster.Options{NodesPerSite: 3, Log: io.Discard, ModifyEnvironment: func(nodeIndex int, environment *node.Environment) {
-			environment.IndexFS = fillableFS{environment.IndexFS, &isFull[nodeIndex]}
-		}})
-		isFull[3].Store(true)
-		time.Sleep(70 * time.Second)
-		follower, client := c.Node(3).IndexServer().Host(), c.NewS3Client(0)
-		firstIndex := follower.ListReplicas()[0].AppliedIndex
-		for number := range objectCount {
-			if err := client.Put(fmt.Sprint("key", number), 1, 100).Err; err != nil {
-				t.Fatal(err)
-			}
-		}
-		time.Sleep(time.Second)
-		if entryCount := follower.ListReplicas()[0].AppliedIndex - firstIndex; entryCount >= objectCount {
-			t.Errorf("the full follower applied %d entries for %d PUTs, although its drive reports no free byte", entryCount, objectCount)
-		}
 	})
 }

@@ -5,32 +5,41 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// isRangeFull reports whether some voter is low on space, and the live voters with space are no quorum.
-// A follower stores whatever its leader admits, so more data would exhaust a store that reads depend on.
-func isRangeFull(descriptor *replication.Descriptor, loads map[uint32]*indexpb.StoreLoad) bool {
+// isRangeFull reports whether two voters are low on space, or one is and the live voters with space are no quorum.
+// A follower stores whatever its leader admits and can exhaust its store, which a range tolerates for one drive beside a site.
+func isRangeFull(descriptor *replication.Descriptor, loads map[uint32]*indexpb.StoreLoad, isSpaceLow map[uint32]bool) bool {
 	voterIDs := descriptor.VoterNodeIDs()
-	var liveCount, lowCount int
+	var lowCount, usableCount int
 	for _, nodeID := range voterIDs {
-		if loads[nodeID] != nil {
-			liveCount++
-		}
-		if loads[nodeID].GetSpaceLow() {
+		if isSpaceLow[nodeID] {
 			lowCount++
+		} else if loads[nodeID] != nil {
+			usableCount++
 		}
 	}
-	return lowCount > 0 && liveCount-lowCount <= len(voterIDs)/2
+	return lowCount > 1 || lowCount == 1 && usableCount <= len(voterIDs)/2
+}
+
+// findLowSpaceNodes uses the last report of each store, because one that has exhausted its reserve sends no other.
+func (s *Server) findLowSpaceNodes() map[uint32]bool {
+	isSpaceLow := map[uint32]bool{s.config.Transport.NodeID(): s.load.Load().GetSpaceLow()}
+	for _, peer := range s.host.ListPeers() {
+		load := new(indexpb.StoreLoad)
+		isSpaceLow[peer.NodeID] = load.UnmarshalVT(peer.Payload) == nil && load.SpaceLow
+	}
+	return isSpaceLow
 }
 
 // checkSpace marks the active ranges that are full. If this store is low on space, it transfers the
 // leadership of the others to voters that have space.
 func (s *Server) checkSpace() {
-	loads := s.listLoads()
+	loads, isSpaceLow := s.listLoads(), s.findLowSpaceNodes()
 	for _, active := range s.listActiveRanges() {
 		status, _ := s.host.Status(active.id)
 		if !status.IsLeader {
 			continue
 		}
-		isFull := isRangeFull(status.Descriptor, loads)
+		isFull := isRangeFull(status.Descriptor, loads, isSpaceLow)
 		active.isFull.Store(isFull)
 		if isFull || !s.load.Load().SpaceLow {
 			continue
