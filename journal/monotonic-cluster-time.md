@@ -46,6 +46,18 @@ An error forward used to heal at the next vote, and is now permanent. Three path
 The record also broke two recovery tests, which no reading had predicted. A recovery copies a single surviving replica only if the log reaches its position, and control's position now
 advances without any logged change, so `recover` always asked for `--trust-single-survivor`. The log now has to reach the survivor's last logged change.
 
+## Time floors
+
+A range's floor must fall after a reset, or all its writes share one date until the time catches up. Release 0.4.0 guessed: a mutation that was a minute older but had a newer epoch of extents lowered it,
+which a delayed commit could also satisfy. Each mutation now carries its time epoch, and the floor remembers that of the mutation that set it. A later epoch lowers a floor that is more than a minute ahead.
+
+| Rejected | Why |
+| --- | --- |
+| One command that lowers every range | It waits for every range, and a gateway that has not heard of the reset raises the floor again. |
+| The floor keeps the highest epoch, and older mutations take its time | After a recovery from metadata that precedes the reset, every mutation would be older, and the floor would never move again. |
+| The leader alone supplies the epoch | It cannot tell a gateway that missed a reset from one that learned of a step forward first. |
+| Lowering a floor that is less than a minute ahead | A floor that is ahead gives no wrong answer, and a needless reset should reopen no second. |
+
 ## Results
 
 On twelve real processes, a URL that was dated five minutes ahead expired while the clocks were four hours ahead, and all nodes restarted with the earlier clocks. Release 0.4.0 served it again.

@@ -39,8 +39,10 @@ type ClientConfig struct {
 	WriterID uint64
 	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
 	IsSiteSilent func(site int) bool
-	Registerer   prometheus.Registerer
-	FaultHook    fault.Hook
+	// FindTimeEpoch, if set, returns the time epoch of a cluster time that this process has read.
+	FindTimeEpoch func(timeMs int64) uint64
+	Registerer    prometheus.Registerer
+	FaultHook     fault.Hook
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
 }
@@ -155,6 +157,9 @@ func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, muta
 	mutation.Key, mutation.Epoch, mutation.Sequence = key.encode(), epoch, c.sequences.acquire()
 	defer c.sequences.release(mutation.Sequence)
 	mutation.HasFinalTime = c.config.Source.Map().Supports(release.FinalTimes)
+	if mutation.HasFinalTime {
+		mutation.TimeEpoch = c.findTimeEpoch(mutation.ModifiedMs)
+	}
 	op := &operation{key: mutation.Key, mutation: mutation}
 	err := c.execute(ctx, op)
 	for waitCount := 1; err == nil && op.result.Status == indexpb.Status_BUCKET_CLOSING; waitCount++ {

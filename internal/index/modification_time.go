@@ -12,7 +12,9 @@ import (
 // Every write of key that commits afterwards has that second or a later one.
 func (c *Client) AdvanceTime(ctx context.Context, key Key, epoch uint64, timeMs int64) error {
 	if c.config.Source.Map().Supports(release.FinalTimes) {
-		_, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_ADVANCE_TIME, Key: key.encode(), Epoch: epoch, ModifiedMs: timeMs})
+		_, err := c.executeCommand(ctx, &indexpb.Mutation{
+			Kind: indexpb.Mutation_ADVANCE_TIME, Key: key.encode(), Epoch: epoch, ModifiedMs: timeMs, TimeEpoch: c.findTimeEpoch(timeMs),
+		})
 		return err
 	}
 	// A confirmation that matches no version has the same effect, and stores of release 0.4.0 apply it.
@@ -21,6 +23,13 @@ func (c *Client) AdvanceTime(ctx context.Context, key Key, epoch uint64, timeMs 
 		return nil
 	}
 	return err
+}
+
+func (c *Client) findTimeEpoch(timeMs int64) uint64 {
+	if c.config.FindTimeEpoch == nil {
+		return 0
+	}
+	return c.config.FindTimeEpoch(timeMs)
 }
 
 // readStoredTime updates the ModifiedMs of a committed object if it still exists. Before release.FinalTimes,

@@ -58,26 +58,62 @@ func addLeaderTime(options indextest.Options) indextest.Options {
 	return options
 }
 
-func TestModificationTimeDecreasesOnlyAfterCorrection(t *testing.T) {
-	runAtBothVersions(t, buildDefaultOptions, func(f *fixture) {
+func (f *fixture) setTimeEpoch(timeEpoch uint64) {
+	f.Source.ModifyHeader(func(header *clusterpb.Header) { header.TimeEpoch = timeEpoch })
+}
+
+func TestModificationTimeDecreasesOnlyAfterAReset(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.expectStoredTime("photo", epoch, 900_500, 900_500)
 		f.expectStoredTime("other", epoch, 100_000, 900_000)
 		_, err := f.client.Delete(f.ctx, makeKey("photo"), epoch, index.Conditions{})
 		f.expectSuccess(err)
 		f.split("m")
 		f.restartAllStores()
-		f.expectStoredTime("photo", epoch, 100_000, 900_000)
-		f.expectStoredTime("photo", epoch+1, 899_000, 900_000)
-		f.expectStoredTime("photo", epoch+2, 100_000, 100_000)
+		f.expectStoredTime("photo", epoch+1, 100_000, 900_000)
+		f.expectSuccess(f.client.AdvanceTime(f.ctx, makeKey("photo"), epoch+2, 100_000))
+		f.expectStoredTime("photo", epoch+2, 100_000, 900_000)
+		f.setTimeEpoch(7)
+		f.expectStoredTime("photo", epoch, 899_000, 900_000)
+		f.expectStoredTime("photo", epoch, 100_000, 100_000)
+		f.expectStoredTime("photo", epoch, 10_000, 100_000)
+		f.expectSuccess(f.client.AdvanceTime(f.ctx, makeKey("a"), epoch, 100_000))
+		f.expectStoredTime("a", epoch, 10_000, 100_000)
 	})
 }
 
-func TestFloorFallsInTheNextEpochIfAnUncorrectedWriteIsFirst(t *testing.T) {
+func TestFloorFallsAgainAfterAWriteOfAGatewayThatMissedTheReset(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
+		for _, write := range []struct {
+			timeEpoch uint64
+			timeMs    int64
+		}{{0, 900_000}, {7, 100_000}, {0, 901_000}, {7, 101_000}} {
+			f.setTimeEpoch(write.timeEpoch)
+			f.expectStoredTime("key", epoch, write.timeMs, write.timeMs)
+		}
+	})
+}
+
+func TestLeaderThatMissedAResetDatesNoLaterWrite(t *testing.T) {
+	options := addLeaderTime(indextest.Options{Configure: func(_ uint32, config *indexserver.Config) {
+		config.FindTimeEpoch = func(int64) uint64 { return 0 }
+	}})
+	runFixture(t, options, func(f *fixture) {
+		f.setTimeEpoch(7)
+		f.expectStoredTime("key", epoch, 100_000, 100_000)
+	})
+}
+
+func TestFloorOfThePreviousReleaseFallsInANewEpochOrAfterTheUpgrade(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Baseline) })
 		f.expectStoredTime("key", epoch, 900_000, 900_000)
 		f.expectStoredTime("uncorrected", epoch+1, 900_500, 900_500)
 		f.expectStoredTime("key", epoch+1, 100_000, 900_000)
-		f.expectStoredTime("key", epoch+2, 130_000, 130_000)
+		f.expectStoredTime("key", epoch+2, 899_000, 900_000)
+		f.expectStoredTime("key", epoch+3, 130_000, 130_000)
+		f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.FinalTimes) })
+		f.expectStoredTime("key", epoch+3, 10_000, 10_000)
 	})
 }
 

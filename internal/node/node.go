@@ -215,7 +215,7 @@ func (n *Node) startClients() (err error) {
 	n.Index = index.NewClient(index.ClientConfig{
 		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
-		IsSiteSilent: n.siteMonitor.IsSilent,
+		IsSiteSilent: n.siteMonitor.IsSilent, FindTimeEpoch: n.Control.FindTimeEpoch,
 	})
 	n.addCloser(n.Index.Close)
 	return nil

@@ -98,6 +98,7 @@ func (n *Node) startIndex() {
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:      n.indexBackup,
 			IsTimeKnown:   n.Control.IsTimeKnown,
+			FindTimeEpoch: n.Control.FindTimeEpoch,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})

@@ -57,7 +57,7 @@ func NewClient(nodes []*clusterpb.Node, transportConfig rpc.Config, progress io.
 	if err != nil {
 		return nil, err
 	}
-	indexClient := index.NewClient(index.ClientConfig{Transport: transport, Source: controlClient})
+	indexClient := index.NewClient(index.ClientConfig{Transport: transport, Source: controlClient, FindTimeEpoch: controlClient.FindTimeEpoch})
 	return &Client{transport: transport, control: controlClient, index: indexClient, drives: drive.NewClient(transport), nodes: nodes, progress: progress}, nil
 }
 

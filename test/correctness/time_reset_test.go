@@ -191,3 +191,24 @@ func TestTimeRecordsStayOutOfTheChangeLog(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesAfterAResetAreDatedByTheNewTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.setClockOffset(largeClockOffset, f.ListNodes()...)
+		time.Sleep(3 * time.Second)
+		key := f.putObjects(0, "key", 1)[0]
+		earlierMs := f.Node(0).Control.Now().UnixMilli()
+		f.setClockOffset(0, f.ListNodes()...)
+		f.resetTime()
+		f.requireSuccess(http.MethodPut, key, "content")
+		modified, err := http.ParseTime(f.requireSuccess(http.MethodHead, key, "").header.Get("Last-Modified"))
+		if err != nil || time.Since(modified).Abs() > 2*time.Second {
+			t.Errorf("the write is dated %v with error %v, expected %v", modified, err, time.Now())
+		}
+		if timeEpoch := f.Node(0).Control.FindTimeEpoch(earlierMs); timeEpoch != 0 {
+			t.Errorf("a time from before the reset has time epoch %d, expected 0", timeEpoch)
+		}
+	})
+}

@@ -22,6 +22,20 @@ func (c *Client) IsTimeKnown() bool { return c.clock.IsKnown() }
 // WaitForTime returns the cluster time as soon as it is known, or an error if ctx ends first.
 func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) { return c.clock.WaitForTime(ctx) }
 
+// FindTimeEpoch returns the time epoch of timeMs, which is an earlier result of Now or zero. It returns zero for a time
+// so far ahead that a reset must have followed it.
+func (c *Client) FindTimeEpoch(timeMs int64) uint64 {
+	nowNs, timeEpoch := c.clock.ReadWithEpoch()
+	switch {
+	case nowNs == 0:
+		return c.Map().Header.TimeEpoch
+	case time.UnixMilli(timeMs).Sub(time.Unix(0, nowNs)) > control.MaxClockDifference:
+		return 0
+	default:
+		return timeEpoch
+	}
+}
+
 // ResetTime sets the cluster time to that of the sites' wall clocks, unless the access key requesterKeyID is revoked.
 // Each node follows at its next heartbeat.
 func (c *Client) ResetTime(ctx context.Context, requesterKeyID string) (*controlpb.ResetTimeResponse, error) {

@@ -895,10 +895,13 @@ func (x *EpochFloor) GetEpoch() uint64 {
 
 // TimeFloor is the earliest modification time that a range gives to a new object.
 type TimeFloor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
-	HasDeletion   bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Only the mutations of release 0.4.0 use it.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs      int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                // A whole second.
+	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                // The highest epoch of a mutation that had a modification time.
+	HasDeletion bool                   `protobuf:"varint,3,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // An object of this second has been deleted. Only the mutations of release 0.4.0 use it.
+	// The first time epoch whose mutations may lower time_ms: one more than that of the mutation that set it.
+	// Zero if that mutation followed the rules of release 0.4.0.
+	NextTimeEpoch uint64 `protobuf:"varint,6,opt,name=next_time_epoch,json=nextTimeEpoch,proto3" json:"next_time_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +955,13 @@ func (x *TimeFloor) GetHasDeletion() bool {
 		return x.HasDeletion
 	}
 	return false
+}
+
+func (x *TimeFloor) GetNextTimeEpoch() uint64 {
+	if x != nil {
+		return x.NextTimeEpoch
+	}
+	return 0
 }
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
@@ -1145,11 +1155,12 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\awriters\x18\x02 \x03(\v2\x1d.tristore.index.WriterResultsR\awriters\"\"\n" +
 	"\n" +
 	"EpochFloor\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"i\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x91\x01\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa9\x01\n" +
+	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletion\x12&\n" +
+	"\x0fnext_time_epoch\x18\x06 \x01(\x04R\rnextTimeEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa9\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +

@@ -478,6 +478,7 @@ type Mutation struct {
 	HasFinalTime          bool                   `protobuf:"varint,9,opt,name=has_final_time,json=hasFinalTime,proto3" json:"has_final_time,omitempty"`                             // The mutation follows the rules of release.FinalTimes.
 	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
 	LeaderTimeMs          int64                  `protobuf:"varint,41,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`                            // Only the leader sets it, and only with has_final_time. It replaces an earlier modified_ms.
+	TimeEpoch             uint64                 `protobuf:"varint,42,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                                       // Of modified_ms and leader_time_ms; zero if a reset may have followed them. It needs cluster version 6.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -599,6 +600,13 @@ func (x *Mutation) GetModifiedMs() int64 {
 func (x *Mutation) GetLeaderTimeMs() int64 {
 	if x != nil {
 		return x.LeaderTimeMs
+	}
+	return 0
+}
+
+func (x *Mutation) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
 	}
 	return 0
 }
@@ -2736,7 +2744,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x92\a\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb1\a\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2751,7 +2759,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0ehas_final_time\x18\t \x01(\bR\fhasFinalTime\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
 	"modifiedMs\x12$\n" +
-	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\"\xb8\x03\n" +
+	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18* \x01(\x04R\ttimeEpoch\"\xb8\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

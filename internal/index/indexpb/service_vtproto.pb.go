@@ -38,6 +38,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.HasFinalTime = m.HasFinalTime
 	r.ModifiedMs = m.ModifiedMs
 	r.LeaderTimeMs = m.LeaderTimeMs
+	r.TimeEpoch = m.TimeEpoch
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -887,6 +888,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.LeaderTimeMs != that.LeaderTimeMs {
+		return false
+	}
+	if this.TimeEpoch != that.TimeEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2124,6 +2128,13 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.LeaderTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTimeMs))
@@ -4389,6 +4400,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.LeaderTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderTimeMs))
 	}
+	if m.TimeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5532,6 +5546,25 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeEpoch", wireType)
+			}
+			m.TimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

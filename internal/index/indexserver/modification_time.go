@@ -24,6 +24,9 @@ func (s *Server) addLeaderTime(mutations []*indexpb.Mutation) (rewrittenIndexes 
 		if !isDelayed && (!mutation.HasFinalTime || !restoresVersion(mutation.Kind)) {
 			continue
 		}
+		if s.config.FindTimeEpoch != nil && s.config.FindTimeEpoch(now.UnixMilli()) < mutation.TimeEpoch {
+			continue // This node has missed a reset, and no later mutation could lower the floor from its time.
+		}
 		mutations[i] = mutation.CloneVT() // See encodeCommand.
 		if mutation.HasFinalTime {
 			mutations[i].LeaderTimeMs = now.UnixMilli()

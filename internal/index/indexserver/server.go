@@ -70,6 +70,8 @@ type Config struct {
 	TargetRequestRate float64
 	// IsTimeKnown, if set, reports whether Now is the cluster time, which then dates delayed writes.
 	IsTimeKnown func() bool
+	// FindTimeEpoch is that of index.ClientConfig.
+	FindTimeEpoch func(timeMs int64) uint64
 	// Now is the wall clock of the split history. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger

@@ -103,7 +103,10 @@ func (c *Cluster) ListNodeIDs() []uint32 {
 func (c *Cluster) NewClient(hook fault.Hook) (*index.Client, uint32) {
 	transport := c.NewTransport()
 	c.Source.AddGateway(transport.NodeID())
-	client := index.NewClient(index.ClientConfig{Transport: transport, Source: c.Source, WriterID: uint64(transport.NodeID()), FaultHook: hook})
+	client := index.NewClient(index.ClientConfig{
+		Transport: transport, Source: c.Source, WriterID: uint64(transport.NodeID()), FaultHook: hook,
+		FindTimeEpoch: func(int64) uint64 { return c.Source.Map().Header.TimeEpoch },
+	})
 	c.t.Cleanup(client.Close)
 	return client, transport.NodeID()
 }

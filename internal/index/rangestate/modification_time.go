@@ -6,8 +6,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// maxTimeFloorLead is the distance below the time floor from which a mutation's time can be a
-// correction of the cluster time.
+// maxTimeFloorLead is how far the time floor may stay ahead after a reset of the cluster time.
 const maxTimeFloorLead = time.Minute
 
 func truncateToSecond(timeMs int64) int64 {
@@ -45,31 +44,25 @@ func (c *change) isObjectTimeRaised() bool {
 	return c.mutation.ModifiedMs != 0 && c.timeMs > c.mutation.ModifiedMs
 }
 
-// raiseTimeFloor raises the floor to the second of timeMs.
-//
-// If the clocks of two sites were ahead, the floor must fall after their correction. A mutation
-// lowers it if its time is far older although its epoch is newer than that of every earlier object
-// write, which a commit that was merely delayed does not have.
+// raiseTimeFloor raises the floor to the second of timeMs, or lowers a floor that precedes a reset of the cluster time.
+// A gateway that has yet to learn of the reset raises the floor again, but in its own time epoch, so the next mutation undoes that.
 func (c *change) raiseTimeFloor(timeMs int64) {
-	floor, epoch := &c.machine.timeFloor, c.mutation.Epoch
+	floor, mutation := &c.machine.timeFloor, c.mutation
 	secondMs := truncateToSecond(timeMs)
-	floorMs := max(floor.TimeMs, secondMs)
-	if isCorrection(floor.TimeMs, floor.Epoch, secondMs, epoch) {
-		floorMs = secondMs
+	followsReset, nextTimeEpoch := mutation.TimeEpoch >= floor.NextTimeEpoch, mutation.TimeEpoch+1
+	if !mutation.HasFinalTime && mutation.Kind != indexpb.Mutation_ADVANCE_TIME {
+		// Release 0.4.0 has no time epochs, and takes a newer epoch of extents for a sign that the commit was not merely delayed.
+		followsReset, nextTimeEpoch = mutation.Epoch > floor.Epoch, 0
 	}
-	if floorMs == floor.TimeMs && epoch <= floor.Epoch {
+	isMoved := secondMs > floor.TimeMs || followsReset && floor.TimeMs-secondMs > maxTimeFloorLead.Milliseconds()
+	if !isMoved && mutation.Epoch <= floor.Epoch {
 		return
 	}
-	if floorMs != floor.TimeMs {
-		floor.TimeMs, floor.HasDeletion = floorMs, false
+	if isMoved {
+		floor.TimeMs, floor.HasDeletion, floor.NextTimeEpoch = secondMs, false, nextTimeEpoch
 	}
-	floor.Epoch = max(floor.Epoch, epoch)
+	floor.Epoch = max(floor.Epoch, mutation.Epoch)
 	c.saveTimeFloor()
-}
-
-// isCorrection reports whether a mutation of that second and epoch lowers the floor.
-func isCorrection(floorMs int64, floorEpoch uint64, secondMs int64, epoch uint64) bool {
-	return epoch > floorEpoch && floorMs-secondMs > maxTimeFloorLead.Milliseconds()
 }
 
 func (c *change) saveTimeFloor() {
