@@ -44,6 +44,23 @@ In every other case, and if either step fails within 2 s, the response has `Date
 During an upgrade, gateways of this release set no provisional marks. They close a second with a `CONFIRM_TIME` that matches no version, which old stores apply. An old store reports no
 floor. Closing on each of its reads would add a commit to every GET, and an old `Date` on each would misdirect SDKs, so those responses have the present `Date` and no promise.
 
+## Measurements
+
+The README's main job on real processes: `dev --site-rtt 20ms`, and `bench --rate 200 --duration 10s` with a checked history. The cluster and the client shared four cores of a busy machine, and the binaries alternated.
+Mutations are the sum of `tristore_index_admitted_mutations_total`, so they include the job's DELETEs, about 0.03 per PUT. The new binary also has the cross-checks of reads.
+
+| | 0.4.0 | Final times |
+| --- | --- | --- |
+| Index mutations per PUT | 1.23, 1.13, 1.38 | 1.03, 1.03, 1.03 |
+| PUT p50, ms | 97, 83, 99 | 83, 79, 81 |
+| PUT p99, ms | 223, 190, 207 | 182, 178, 182 |
+| GET p99, ms | 81, 69, 73 | 79, 71, 71 |
+
+With 200 ms between sites and 20 PUT/s on one key, none of 1,160 GETs in two runs failed, and their p99 was 1.38 s.
+
+A cluster of real 0.4.0 processes was upgraded site by site under overwrites and deletions of versions, with one site rolled back in between. No replica reported a divergence.
+Three or five of its nine nodes were then paused repeatedly for up to 2.5 s, at cluster versions 5 and 6. In 2,846 reads no object had two dates, and all 117 responses 304 to a closed date were right.
+
 ## Costs
 
 - The first read of an idle range's last second takes a commit and a second read.
