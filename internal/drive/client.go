@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -124,37 +125,47 @@ func (c *Client) ContinueRepair(ctx context.Context, class Class, shard Shard, f
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
 	if c.pacer != nil {
-		return c.readForPacer(ctx, class, shard, firstBlock, blockCount)
+		return c.readForPacer(ctx, shard, newShardRequest(class, shard, firstBlock, blockCount))
 	}
 	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
 	return checkReadResult(shard, blockCount, payload, err)
 }
 
 // readForPacer is Read through ReadAvailable, whose response has the time at the drive.
-func (c *Client) readForPacer(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	blocks, states, err := c.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
+func (c *Client) readForPacer(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, error) {
+	blocks, states, _, err := c.sendReadAvailable(ctx, shard, request)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
-		return nil, annotateError(shard, states.Err(firstBlock))
+		return nil, annotateError(shard, states.Err(request.FirstBlock))
 	}
 	return blocks, err
 }
 
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
-// the calling goroutine.
-func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
+// the calling goroutine. The result is the argument of CancelRead.
+func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) (readID uint64) {
+	request := newShardRequest(class, shard, firstBlock, blockCount)
+	request.ReadId = rand.Uint64()
 	if c.pacer != nil {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			defer cancel()
-			done(c.readForPacer(ctx, class, shard, firstBlock, blockCount))
+			done(c.readForPacer(ctx, shard, request))
 		}()
-		return
+		return request.ReadId
 	}
-	request := newShardRequest(class, shard, firstBlock, blockCount)
 	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
+	return request.ReadId
+}
+
+// CancelRead asks the drive not to start a read of ReadAsync, which then fails with ErrCancelled. It does not block. A read
+// that has started completes, and so does any read if the message is lost.
+func (c *Client) CancelRead(class Class, shard Shard, readID uint64) {
+	request := newShardRequest(class, shard, 0, 0)
+	request.ReadId = readID
+	_ = cancelReadMethod.Send(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{})
 }
 
 func checkReadResult(shard Shard, blockCount uint32, payload rpc.Payload, err error) (*buffer.Buffer, error) {
@@ -174,8 +185,12 @@ func (c *Client) ReadAvailable(ctx context.Context, class Class, shard Shard, fi
 
 // ReadTimed is ReadAvailable that also returns the duration of the call without its time at the drive.
 func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, BlockStates, time.Duration, error) {
-	startTime := time.Now()
-	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	return c.sendReadAvailable(ctx, shard, newShardRequest(class, shard, firstBlock, blockCount))
+}
+
+func (c *Client) sendReadAvailable(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, BlockStates, time.Duration, error) {
+	startTime, blockCount := time.Now(), request.BlockCount
+	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, Class(request.Class).Lane(), request, rpc.Payload{})
 	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {
 		payload.Release()
 		return nil, nil, 0, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)

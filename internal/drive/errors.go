@@ -17,6 +17,8 @@ var (
 	ErrUnavailable = rpc.NewError(404, "drive is unavailable")
 	// ErrBusy: the drive's queue is full; nothing was done.
 	ErrBusy = rpc.NewError(405, "drive queue is full")
+	// ErrCancelled: Client.CancelRead has removed the read from the queue; nothing was done.
+	ErrCancelled = rpc.NewError(419, "read was cancelled")
 	// ErrInvalidRequest: a parameter is out of range, or a block to be written has a wrong trailer.
 	ErrInvalidRequest = rpc.NewError(406, "invalid drive request")
 )

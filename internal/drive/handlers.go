@@ -23,6 +23,7 @@ var (
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups", rpc.StorageNodes)
 	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
 	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync", rpc.StorageNodes)
+	cancelReadMethod     = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](419, "drive.CancelRead", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	verifyAndFoldMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](450, "drive.VerifyAndFold", rpc.StorageNodes)
 )
 
@@ -71,6 +72,7 @@ func (s *Service) registerHandlers() {
 	appendMethod.HandleInline(s.config.Transport, s.handleAppend)
 	appendRecoveryMethod.HandleInline(s.config.Transport, s.handleRecoveryAppend)
 	handleShardMethod(s, readMethod, handleRead)
+	cancelReadMethod.HandleInline(s.config.Transport, s.handleCancelRead)
 	handleShardMethod(s, readAvailableMethod, handleReadAvailable)
 	handleShardMethod(s, verifyMethod, func(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
 		states, payload, err := handleReadAvailable(ctx, call)
@@ -151,7 +153,7 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 }
 
 func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
+	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
 	if err == nil {
 		err = states.Err(call.FirstBlock)
 	}
@@ -162,9 +164,18 @@ func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, e
 	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
 }
 
+// handleCancelRead ignores a read that is not in the queue, because the sender accepts either outcome.
+func (s *Service) handleCancelRead(request *drivepb.ShardRequest, call rpc.ServerCall[*rpc.Empty]) {
+	call.Payload.Release()
+	if resolved, err := s.resolveShardCall(request, rpc.Payload{}); err == nil {
+		resolved.drive.scheduler.cancelRead(resolved.class, request.ReadId)
+	}
+	call.Reply(&rpc.Empty{})
+}
+
 func handleReadAvailable(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
 	startTime := time.Now()
-	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, false)
+	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, false)
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}

@@ -14,12 +14,12 @@ import (
 
 // read returns blocks with their states. If allowCache is set it tries the page cache first, but only
 // the medium can show that a block is not valid.
-func (d *drive) read(ctx context.Context, class Class, key fileKey, firstBlock, blockCount uint32, allowCache bool) (*buffer.Buffer, BlockStates, error) {
+func (d *drive) read(ctx context.Context, class Class, readID uint64, key fileKey, firstBlock, blockCount uint32, allowCache bool) (*buffer.Buffer, BlockStates, error) {
 	if err := checkBlockRange(firstBlock, int(blockCount)); err != nil {
 		return nil, nil, err
 	}
 	byteCount := int(blockCount) * BlockSize
-	grant, err := d.scheduler.acquire(ctx, class, byteCount)
+	grant, err := d.scheduler.acquireForRead(ctx, class, byteCount, readID)
 	if err != nil {
 		return nil, nil, err
 	}

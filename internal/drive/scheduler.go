@@ -45,6 +45,7 @@ type scheduler struct {
 	lastRepair, lastScrub ratedOperation
 	timer                 *time.Timer
 	failure               error
+	hasCancelledWaiter    bool
 	// The operations that finished since the last checkProgress, and their total duration.
 	finishedCount    int
 	finishedDuration time.Duration
@@ -64,8 +65,10 @@ type classState struct {
 }
 
 type waiter struct {
-	byteCount int
-	result    chan error
+	byteCount   int
+	result      chan error
+	readID      uint64 // Zero if cancelRead does not apply.
+	isCancelled bool
 }
 
 // grant is the permission for one operation.
@@ -80,6 +83,11 @@ func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: 
 
 // acquire waits until an operation may start. The caller must release the grant.
 func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (grant, error) {
+	return s.acquireForRead(ctx, class, byteCount, 0)
+}
+
+// acquireForRead is acquire for an operation that cancelRead can identify by readID, unless that is zero.
+func (s *scheduler) acquireForRead(ctx context.Context, class Class, byteCount int, readID uint64) (grant, error) {
 	state, now := &s.classes[class], time.Now()
 	s.mutex.Lock()
 	err := s.failure
@@ -90,7 +98,7 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 		s.mutex.Unlock()
 		return grant{class: class, startTime: now}, err
 	}
-	self := &waiter{byteCount: byteCount, result: make(chan error, 1)}
+	self := &waiter{byteCount: byteCount, result: make(chan error, 1), readID: readID}
 	state.waiters = append(state.waiters, self)
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
@@ -109,6 +117,34 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 	return grant{class: class, startTime: time.Now()}, err
 }
 
+// cancelRead makes a waiting read fail with ErrCancelled when the drive next finishes an operation. It does not fail at once,
+// because its sender recognizes a stalled drive by the requests that stay unanswered.
+func (s *scheduler) cancelRead(class Class, readID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, waiting := range s.classes[class].waiters {
+		if readID != 0 && waiting.readID == readID {
+			waiting.isCancelled, s.hasCancelledWaiter = true, true
+			return
+		}
+	}
+}
+
+func (s *scheduler) failCancelledWaitersLocked() {
+	if !s.hasCancelledWaiter {
+		return
+	}
+	s.hasCancelledWaiter = false
+	for class := range s.classes {
+		s.classes[class].waiters = slices.DeleteFunc(s.classes[class].waiters, func(waiting *waiter) bool {
+			if waiting.isCancelled {
+				waiting.result <- ErrCancelled
+			}
+			return waiting.isCancelled
+		})
+	}
+}
+
 func (s *scheduler) release(finished grant) {
 	state, now := &s.classes[finished.class], time.Now()
 	s.mutex.Lock()
@@ -117,6 +153,7 @@ func (s *scheduler) release(finished grant) {
 	if !finished.isRecoveryWrite {
 		state.finishTime = now
 	}
+	s.failCancelledWaitersLocked()
 	s.finishedCount++
 	s.finishedDuration += now.Sub(finished.startTime)
 	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))

@@ -85,7 +85,7 @@ func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err err
 		activity.progressTime, activity.backoff = now, 0
 		// One slow drive must not raise the timeout that applies to it.
 		h.averageLatency = flow.UpdateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
-	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced):
+	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced), errors.Is(err, drive.ErrCancelled):
 		activity.progressTime = now
 	case errors.Is(err, context.Canceled):
 	case !startTime.Before(activity.retryTime): // Requests that fail together extend the backoff once.

@@ -39,6 +39,9 @@ const CommandChecksums = Release050
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050
 
+// ReadCancellation adds the method drive.CancelRead.
+const ReadCancellation = Release050
+
 // CrossChecks adds the method index.CrossCheck, and the digests of the index's results.
 const CrossChecks = Release050
 

@@ -34,6 +34,7 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.Generation = m.Generation
 	r.PrefersLatency = m.PrefersLatency
 	r.IsExtentDeleted = m.IsExtentDeleted
+	r.ReadId = m.ReadId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,6 +199,9 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 		return false
 	}
 	if this.IsExtentDeleted != that.IsExtentDeleted {
+		return false
+	}
+	if this.ReadId != that.ReadId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -391,6 +395,12 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadId))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.IsExtentDeleted {
 		i--
@@ -774,6 +784,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.IsExtentDeleted {
 		n += 2
 	}
+	if m.ReadId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1066,6 +1079,16 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExtentDeleted = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadId", wireType)
+			}
+			m.ReadId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,13 +15,18 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // readTimeout ends a request to a drive that never answers. Hedging does not wait for it.
 const readTimeout = 10 * time.Second
 
-// maxOverloadWaitTime is when a refusable read that has met an overload fails. The drives still execute it, so a shorter time lowers the goodput.
-const maxOverloadWaitTime = 4 * time.Second
+// A refusable read that has met an overload leaves the drives' queues after maxOverloadQueueTime, and fails after maxOverloadWaitTime.
+// A drive that has started it has the difference to finish. With a single limit, the drives would start only reads that are about to fail.
+const (
+	maxOverloadQueueTime = 2 * time.Second
+	maxOverloadWaitTime  = 4 * time.Second
+)
 
 // A hedge that cannot use local parity asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
 // the slowest of k drives, which is rarely faster than the late one.
@@ -33,10 +38,12 @@ const healthCheckInterval = 50 * time.Millisecond
 // fetch is one read request to a drive.
 type fetch struct {
 	format.Segment
-	isFinished bool // Its result was received.
-	isLate     bool // It was unanswered when the hedge timer expired.
-	result     *buffer.Buffer
-	err        error
+	readID      uint64
+	isCancelled bool // The drive was asked not to start it.
+	isFinished  bool // Its result was received.
+	isLate      bool // It was unanswered when the hedge timer expired.
+	result      *buffer.Buffer
+	err         error
 }
 
 // segmentRead obtains segments of one extent. It asks their own slots first. Segments whose slot is
@@ -57,6 +64,8 @@ type segmentRead struct {
 	failed     erasure.SlotSet
 	decoded    []*buffer.Buffer
 	isDegraded bool // A segment was requested from other slots than its own.
+
+	hasCancelledResponse bool
 }
 
 // readSegments calls consume with windows that contain segments, which are in distinct slots. The
@@ -83,7 +92,9 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		responses: responseQueue{ready: make(chan struct{}, 1)},
 	}
-	if err := read.run(ctx, isRefusable); err != nil {
+	err := read.run(ctx, isRefusable)
+	read.cancelFetches()
+	if err != nil {
 		read.release()
 		return nil, err
 	}
@@ -127,6 +138,9 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 	timeoutCount := 0
 	for {
 		s.receiveResponses()
+		if s.hasCancelledResponse {
+			return flow.ErrReadsOverloaded
+		}
 		if err := s.resolveSegments(); err != nil {
 			return err
 		}
@@ -147,8 +161,11 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 		select {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
-			if isRefusable && time.Since(startTime) >= maxOverloadWaitTime && r.limiter.OverloadEndTime().After(startTime) {
-				return flow.ErrReadsOverloaded
+			if waitTime := time.Since(startTime); isRefusable && waitTime >= maxOverloadQueueTime && r.limiter.OverloadEndTime().After(startTime) {
+				if waitTime >= maxOverloadWaitTime {
+					return flow.ErrReadsOverloaded
+				}
+				s.cancelFetches()
 			}
 			outstanding := s.findOutstandingSlots()
 			if remaining := time.Until(hedgeTime); remaining > 0 {
@@ -232,6 +249,7 @@ func (s *segmentRead) countSpareSources() int {
 func (s *segmentRead) receiveResponses() {
 	for _, response := range s.responses.take() {
 		response.isFinished = true
+		s.hasCancelledResponse = s.hasCancelledResponse || errors.Is(response.err, drive.ErrCancelled)
 		if response.err != nil {
 			s.failed = s.failed.With(response.Slot)
 		}
@@ -387,12 +405,12 @@ func (s *segmentRead) decodeSegment(needed format.Segment) error {
 func (s *segmentRead) startFetch(requested format.Segment) {
 	r, started := s.reader, &fetch{Segment: requested}
 	s.fetches = append(s.fetches, started)
-	shard := drive.Shard{Address: drive.LocateDrive(s.clusterMap, s.driveIDs[requested.Slot]), ExtentID: s.extentID, Slot: requested.Slot}
+	shard := s.locateShard(requested.Slot)
 	r.metrics.shardReads.Inc()
 	r.metrics.shardReadBytes.Add(float64(requested.Blocks.Count() * drive.BlockSize))
 	// The request outlives the read, so that a stalled drive is noticed.
 	startTime := r.health.StartRequest(shard.DriveID)
-	r.config.Drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
+	started.readID = r.config.Drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
 		started.result, started.err = result, err
 		r.health.FinishRequest(shard.DriveID, startTime, err)
 		if err == nil {
@@ -400,6 +418,20 @@ func (s *segmentRead) startFetch(requested format.Segment) {
 		}
 		s.responses.add(started)
 	})
+}
+
+func (s *segmentRead) locateShard(slot int) drive.Shard {
+	return drive.Shard{Address: drive.LocateDrive(s.clusterMap, s.driveIDs[slot]), ExtentID: s.extentID, Slot: slot}
+}
+
+// cancelFetches removes the unanswered fetches from the queues of their drives.
+func (s *segmentRead) cancelFetches() {
+	for _, started := range s.fetches {
+		if !started.isFinished && !started.isCancelled && s.clusterMap.Supports(release.ReadCancellation) {
+			started.isCancelled = true
+			s.reader.config.Drives.CancelRead(s.reader.class, s.locateShard(started.Slot), started.readID)
+		}
+	}
 }
 
 func (s *segmentRead) joinErrors() error {
