@@ -18,7 +18,11 @@ func (c Content) EstimateSize() int64 {
 	return c.Size
 }
 
-// AdmitDownload returns a flow.Refusal if client may not start to read length object bytes.
-func (s *Store) AdmitDownload(client flow.Client, length int64) error {
+// AdmitDownload returns a flow.Refusal if client may not start to read length bytes of object. The limiter
+// protects the drives, so a cached object neither needs its admission nor counts toward its throughput.
+func (s *Store) AdmitDownload(client flow.Client, object *Object, length int64) error {
+	if locators := object.row.Locators; len(locators) == 1 && s.config.Reader.IsOverloaded() && s.config.Reader.IsCached(locators[0]) {
+		return nil
+	}
 	return s.config.Reader.Admit(client, length)
 }

@@ -62,7 +62,7 @@ func (r *request) sendObject(overrides []object.Header) error {
 		response.writeHeaders()
 		return nil
 	}
-	if err := r.store.AdmitDownload(r.identifyClient(), response.selected.length); err != nil {
+	if err := r.store.AdmitDownload(r.identifyClient(), current, response.selected.length); err != nil {
 		return err
 	}
 	return r.store.WriteRange(r.ctx, response, current, response.selected.offset, response.selected.length)

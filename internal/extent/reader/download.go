@@ -54,7 +54,6 @@ func (r *Reader) fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 	r.metrics.reads.Inc()
 	if cached := r.cache.get(locator); cached != nil {
 		r.metrics.cacheHits.Inc()
-		r.limiter.RecordCompletion(length)
 		d.verified = Data{cached.Bytes[offset:d.end], cached}
 		return d, nil
 	}

@@ -70,6 +70,13 @@ func (r *Reader) Admit(client flow.Client, size int64) error {
 	return r.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
 }
 
+// IsCached reports whether a read of the record at locator would need no drive.
+func (r *Reader) IsCached(locator *clusterpb.Locator) bool {
+	cached := r.cache.get(locator)
+	cached.Release()
+	return cached != nil
+}
+
 // IsOverloaded reports whether Admit limits the rate.
 func (r *Reader) IsOverloaded() bool { return r.limiter.IsOverloaded(time.Now()) }
 
