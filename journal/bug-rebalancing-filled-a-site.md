@@ -14,23 +14,44 @@ failed next was not rebuilt: 85 and 92 extents remained after 60 s.
 Placement counted only the bytes of assigned slots. The files of former slots stay for `quarantine_period`, so a drive
 full of them appeared empty, and a move appeared to free its source.
 
+## First fix
+
+The model took each drive's used bytes from its heartbeat, and added what rebuilds and moves had yet to write. That remains.
+Rebalancing also had to leave the least of two slots, 20% of the drive, and half of its share of the site's free space.
+
+That headroom failed in 5 of 13 runs of the reproduction. It could not succeed: the rebuild of the absent machine alone takes the other drives to about 82%, and
+a slot fits only on the drives that its group does not use. No reserve in the rebalancer covers a second machine either. The space was there all along, in duplicates of shards.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More headroom | Rejected for the reason above. It would also stop the balancing of fuller sites. |
+| Delete former slots when a repair write gets ENOSPC | Rejected on paper. Control would have to assign slots without knowing which drives can free space, and the verification would start only when the rebuild has stopped. |
+| Delete them whenever the drive is full | Rejected. It would shorten the quarantine for clients' writes, which can omit the site instead. |
+| Drives report what they could delete, and control flags those whose rebuilds do not fit | Chosen. |
+| Let a returning drive take back its own slots first | Built only as a credit: a slot needs no space on a drive that still has its files. A preference would need the report before the first moves, which begin 2 s after the return, while the first sweep takes 20 s. |
+
 ## Fix
 
-The model takes each drive's used bytes from its heartbeat, and adds what rebuilds and moves have yet to write.
-Rebuilds, drains and the preview of a drain need space for the slot. Rebalancing must also leave space for two more
-slots, and skips a drive without a current report.
+Each sweep reports the bytes of the drive's former slots, and the reclaimable part. A lost or blocked slot goes to a drive with free space if there is one, and otherwise to one that can reclaim it.
+From cluster version 6, control sets `lacks_rebuild_space` while the pending rebuilds of a drive exceed its space, and the drive deletes one former slot at a time.
 
-The headroom counts slots and not a fixed share of the drive, because drives on a shared, nearly full filesystem would
-otherwise never be balanced.
+The flag proves nothing. `reclaimSpace` lists the five conditions of a deletion, and each has a mutation. Two of them were not obvious:
+
+- The ordinary deletion checks only the block trailers of the successor. An early one also checks each unit against its header, because no periodic scrub need have seen that file.
+- A quarantine also waits for a late change log. Without that, a recovery of control could return the slot to the drive that has deleted it, so the early deletion waits too.
+
+The credit is needed for correctness, not only for speed. If an added machine dies soon after rebalancing, the former files are those of its own slots. They have no successor and cannot be reclaimed, but the rebuild can use them.
+
+The headroom and its two constants are gone. A move of the rebalancer takes at most half of the free space, so that clients keep some until the quarantine ends.
+At first that included the reserve, and rebalancing then took drives of 32 MiB to 98%, where they refuse clients.
 
 ## Test
 
-`TestRebalancingLeavesSpaceForARebuild` and `TestRebuildAvoidsADriveThatIsFilledByFormerSlots` fail without the fix.
-
-The fix is partial. The first reproduction passed in 3 of 3 runs at first, and later failed in 3 of 3 at `08119d6` and in 3 of 7 at `0c03a35`. The returned drives are then about 82% full, like the others,
-and a slot of the failed drive can fit on no drive that its group may use. No further fix was attempted. `TestScript/rebalancing_fills_site` is expected to fail.
+`TestRebuildTakesTheSpaceOfAReturnedDrive` replaces the script on real processes, and `reclaim_test.go` covers each condition. RESULTS
 
 ## Cost
 
-On a fuller site, rebalancing and drains pause until the files of former slots are deleted. A slot whose drive is filled
-by clients during its rebuild still stays on that drive.
+A reclaimed slot is read once within its site. A drive that rebuilds this way can stay in its reserve until the quarantine ends, and writers then omit its site in its groups.
+The former files of an extent that has been deleted have no successor, so they always wait for their quarantine. Nothing is reclaimed while deletions are suspended.

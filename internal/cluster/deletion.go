@@ -24,6 +24,8 @@ type DeletionState struct {
 	// Extents holds, by ID, those of the requested extents that exist.
 	Extents          map[uint64]*clusterpb.Extent
 	QuarantinePeriod time.Duration
+	// RecoveryPointAge is the age of the oldest change that the recovery points lack, if that exceeds MaxRecoveryPointAge.
+	RecoveryPointAge time.Duration
 	// ClockHistory has every step that preceded a time in Extents.
 	ClockHistory *clusterpb.ClockHistory
 }

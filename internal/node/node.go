@@ -252,6 +252,7 @@ func (n *Node) buildReport() controlclient.Report {
 		}
 	}
 	if n.repairService != nil {
+		report.Drives = n.repairService.AddFormerSlots(report.Drives)
 		repaired, copied := n.repairService.CountPartialBlocks()
 		report.PartialProgress = &controlpb.PartialProgress{RepairedBlocks: repaired, CopiedBlocks: copied}
 	}

@@ -24,6 +24,23 @@ type Drive struct {
 	UsedBytes uint64
 	// IsUsageUnknown is true if the drive has not reported UsedBytes. It receives no slot from PlanMoves.
 	IsUsageUnknown bool
+	// ReserveBytes is the space that clients must leave free. PlanMoves does not count it as free.
+	ReserveBytes uint64
+	// FormerBytes holds the part of UsedBytes that is in the files of each former slot. A slot that returns reuses its files.
+	FormerBytes map[SlotID]uint64
+	// ReclaimableBytes is the part of FormerBytes that the drive can delete for a rebuild.
+	ReclaimableBytes uint64
+}
+
+// SlotID identifies a slot of a group.
+type SlotID struct {
+	Group uint32
+	Slot  int
+}
+
+// countAddedBytes returns the space that the drive needs for a slot of group.
+func (d *Drive) countAddedBytes(group *Group, slot int) uint64 {
+	return group.SlotBytes - min(group.SlotBytes, d.FormerBytes[SlotID{group.ID, slot}])
 }
 
 // Group describes one placement group.
@@ -154,14 +171,14 @@ func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
 	if previous := l.drives[group.Drives[slot]]; previous != nil {
 		previous.groups = slices.DeleteFunc(previous.groups, func(other *Group) bool { return other == group })
 		previous.storedBytes -= float64(group.SlotBytes)
-		previous.UsedBytes -= group.SlotBytes
+		previous.UsedBytes -= min(previous.UsedBytes, group.SlotBytes)
 		previous.totalSize -= group.computeSize()
 	}
 	group.Drives[slot] = driveID
 	if drive := l.drives[driveID]; drive != nil {
 		drive.groups = append(drive.groups, group)
 		drive.storedBytes += float64(group.SlotBytes)
-		drive.UsedBytes += group.SlotBytes
+		drive.UsedBytes += drive.countAddedBytes(group, slot)
 		drive.totalSize += group.computeSize()
 		drive.jitter = l.random.Float64()
 	}
@@ -251,15 +268,25 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 // prefers the drives with the lowest load. The error wraps ErrNoCandidate if no eligible drive in
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
-	return l.ReplaceSlotWithHeadroom(groupID, slot, func(uint64) uint64 { return 0 })
+	return l.replaceSlot(groupID, slot, (*driveState).hasSpace)
 }
 
-// ReplaceSlotWithHeadroom is ReplaceSlot among the drives that keep the result of computeHeadroom free.
-func (l *Layout) ReplaceSlotWithHeadroom(groupID uint32, slot int, computeHeadroom func(capacityBytes uint64) uint64) (uint64, error) {
-	group := l.groups[groupID]
-	hasSpace := func(drive *driveState, byteCount uint64) bool {
-		return drive.hasSpace(byteCount + computeHeadroom(drive.CapacityBytes))
+// ReplaceSlotForRebuild is ReplaceSlot among the drives that keep the result of computeReserve free. If there
+// is none, it counts the reclaimable files of former slots as free space.
+func (l *Layout) ReplaceSlotForRebuild(groupID uint32, slot int, computeReserve func(capacityBytes uint64) uint64) (uint64, error) {
+	driveID, err := l.replaceSlot(groupID, slot, func(drive *driveState, byteCount uint64) bool {
+		return drive.hasSpace(byteCount + computeReserve(drive.CapacityBytes))
+	})
+	if err == nil {
+		return driveID, nil
 	}
+	return l.replaceSlot(groupID, slot, func(drive *driveState, byteCount uint64) bool {
+		return len(drive.FormerBytes) > 0 && drive.UsedBytes+byteCount+computeReserve(drive.CapacityBytes) <= drive.CapacityBytes+drive.ReclaimableBytes
+	})
+}
+
+func (l *Layout) replaceSlot(groupID uint32, slot int, hasSpace spaceCheck) (uint64, error) {
+	group := l.groups[groupID]
 	drive, _ := l.chooseDestination(group, slot, hasSpace, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
 	if drive == nil {
 		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)

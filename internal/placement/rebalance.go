@@ -20,10 +20,6 @@ const (
 	minimumMoveGain = 0.25
 	// minimumTransfer is the fraction of the tolerance by which the load of a drive must change.
 	minimumTransfer = 0.5
-	// repairHeadroomSlots is the number of a site's largest slots for which a move leaves space on its destination,
-	// up to the fraction maxRepairHeadroom of the drive.
-	repairHeadroomSlots = 2
-	maxRepairHeadroom   = 0.2
 )
 
 // Move is the reassignment of one slot.
@@ -105,20 +101,15 @@ type siteBalancer struct {
 	// drives holds the eligible drives in descending order of their load before the plan.
 	drives                  []*driveState
 	reservedBytes, meanLoad float64
-	// fill is the fraction of the eligible capacity that the slots need.
-	fill         float64
-	maxSlotBytes uint64
 }
 
 func newSiteBalancer(plan *movePlan, site *siteState) *siteBalancer {
 	b := &siteBalancer{movePlan: plan, site: site, drives: slices.Clone(site.eligibleDrives)}
+	var fill float64
 	for _, drive := range b.drives {
-		b.fill += drive.storedBytes / site.eligibleBytes
-		for _, group := range drive.groups {
-			b.maxSlotBytes = max(b.maxSlotBytes, group.SlotBytes)
-		}
+		fill += drive.storedBytes / site.eligibleBytes
 	}
-	b.reservedBytes = site.computeSlotReservation(max(0, reservedFill-b.fill))
+	b.reservedBytes = site.computeSlotReservation(max(0, reservedFill-fill))
 	slices.SortStableFunc(b.drives, func(first, second *driveState) int {
 		return cmp.Compare(b.computeLoad(second, 0), b.computeLoad(first, 0))
 	})
@@ -128,12 +119,10 @@ func newSiteBalancer(plan *movePlan, site *siteState) *siteBalancer {
 	return b
 }
 
-// hasSpaceForMove reports whether drive keeps space for rebuilds after it receives byteCount bytes. A move frees
-// nothing until its source's files are deleted. The headroom is at most half of the drive's share of the
-// site's free space, so that a nearly full site can still be balanced.
+// hasSpaceForMove reports whether byteCount bytes take at most half of the free space of drive. The rest is for clients,
+// because a move frees nothing until its source's files are deleted, and only a rebuild may delete them early.
 func (b *siteBalancer) hasSpaceForMove(drive *driveState, byteCount uint64) bool {
-	headroomBytes := min(repairHeadroomSlots*b.maxSlotBytes, uint64(min(maxRepairHeadroom, max(0, 1-b.fill)/2)*float64(drive.CapacityBytes)))
-	return !drive.IsUsageUnknown && drive.hasSpace(byteCount+b.retainedBytes[drive.ID]+headroomBytes)
+	return !drive.IsUsageUnknown && drive.hasSpace(2*byteCount+b.retainedBytes[drive.ID]+drive.ReserveBytes)
 }
 
 func (b *siteBalancer) computeLoad(drive *driveState, addedBytes float64) float64 {

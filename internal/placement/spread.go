@@ -72,7 +72,7 @@ func (l *Layout) chooseDrive(group *Group, slot int, hasSpace spaceCheck, comput
 		if bestPenalty == 0 && cost >= bestCost {
 			continue
 		}
-		if drive.inGroup || !hasSpace(drive, group.SlotBytes) {
+		if drive.inGroup || !hasSpace(drive, drive.countAddedBytes(group, slot)) {
 			continue
 		}
 		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)

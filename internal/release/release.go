@@ -35,6 +35,9 @@ const Baseline = Release040
 // CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
 const CommandChecksums = Release050
 
+// ReclaimedSlots adds the flag of a drive whose rebuilds need the space of its former slots.
+const ReclaimedSlots = Release050
+
 // SalvagedShards adds the record that a slot or a copy lacks only lost stripes, and the scrubs and damage hints of
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050

@@ -281,7 +281,7 @@ func (x Group_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Group_State.Descriptor instead.
 func (Group_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Bucket_State int32
@@ -327,7 +327,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Extent_State int32
@@ -376,7 +376,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type ErasureReport_Kind int32
@@ -434,7 +434,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1585,8 +1585,10 @@ type Drive struct {
 	MountPoint      bool                   `protobuf:"varint,8,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	DeviceId        uint64                 `protobuf:"varint,9,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`              // As in DriveReport.
 	ResumesDrain    bool                   `protobuf:"varint,10,opt,name=resumes_drain,json=resumesDrain,proto3" json:"resumes_drain,omitempty"` // The drive failed in state DRAINING. False before cluster version 5.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rebuilds onto the drive do not fit unless it deletes the files of a former slot. It needs release.ReclaimedSlots.
+	LacksRebuildSpace bool `protobuf:"varint,12,opt,name=lacks_rebuild_space,json=lacksRebuildSpace,proto3" json:"lacks_rebuild_space,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Drive) Reset() {
@@ -1689,6 +1691,13 @@ func (x *Drive) GetResumesDrain() bool {
 	return false
 }
 
+func (x *Drive) GetLacksRebuildSpace() bool {
+	if x != nil {
+		return x.LacksRebuildSpace
+	}
+	return false
+}
+
 // DriveReport is a node's view of one configured drive directory.
 type DriveReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1703,7 +1712,8 @@ type DriveReport struct {
 	MountPoint     bool                   `protobuf:"varint,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Drives of one machine with the same nonzero device_id fail together. It is zero if the device is
 	// unknown, and in a development cluster.
-	DeviceId      uint64 `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	DeviceId      uint64        `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	FormerSlots   []*FormerSlot `protobuf:"bytes,12,rep,name=former_slots,json=formerSlots,proto3" json:"former_slots,omitempty"` // As of the last sweep.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1808,6 +1818,82 @@ func (x *DriveReport) GetDeviceId() uint64 {
 	return 0
 }
 
+func (x *DriveReport) GetFormerSlots() []*FormerSlot {
+	if x != nil {
+		return x.FormerSlots
+	}
+	return nil
+}
+
+// FormerSlot describes the shard files that a drive keeps of a slot that belongs to another drive.
+type FormerSlot struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	GroupId          uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Slot             uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Bytes            uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                                               // Of the files whose extents exist.
+	ReclaimableBytes uint64                 `protobuf:"varint,4,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // Of those among them that a blocked rebuild may delete before their quarantine ends.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FormerSlot) Reset() {
+	*x = FormerSlot{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerSlot) ProtoMessage() {}
+
+func (x *FormerSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerSlot.ProtoReflect.Descriptor instead.
+func (*FormerSlot) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FormerSlot) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FormerSlot) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *FormerSlot) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *FormerSlot) GetReclaimableBytes() uint64 {
+	if x != nil {
+		return x.ReclaimableBytes
+	}
+	return 0
+}
+
 // Group is a placement group. Slot i is drive_ids[i], in site i mod 3.
 type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +1917,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1929,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1942,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetModifiedVersion() uint64 {
@@ -1940,7 +2026,7 @@ type FormerDrive struct {
 
 func (x *FormerDrive) Reset() {
 	*x = FormerDrive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2038,7 @@ func (x *FormerDrive) String() string {
 func (*FormerDrive) ProtoMessage() {}
 
 func (x *FormerDrive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2051,7 @@ func (x *FormerDrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
 func (*FormerDrive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormerDrive) GetSlot() uint32 {
@@ -1995,7 +2081,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2093,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2106,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -2056,7 +2142,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2154,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2167,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -2129,7 +2215,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2227,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2240,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -2265,7 +2351,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2363,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2376,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tag) GetKey() string {
@@ -2332,7 +2418,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2430,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2443,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -2486,7 +2572,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2584,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2597,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -2597,7 +2683,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2695,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2708,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scope) GetBucket() string {
@@ -2707,7 +2793,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2805,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2818,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -2942,7 +3028,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3040,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3053,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -2995,7 +3081,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3093,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3106,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -3052,7 +3138,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3150,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3163,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3140,7 +3226,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3238,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3251,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3296,7 +3382,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3394,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3407,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3384,7 +3470,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3482,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3495,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3445,7 +3531,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3543,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3556,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3527,7 +3613,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3625,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3638,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -3581,7 +3667,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3679,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3692,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -3755,7 +3841,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\bR\agateway\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\bR\x05index\x12\x18\n" +
 	"\astorage\x18\x03 \x01(\bR\astorage\x12\x18\n" +
-	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xfe\x02\n" +
+	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xae\x03\n" +
 	"\x05Drive\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
@@ -3768,14 +3854,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"mountPoint\x12\x1b\n" +
 	"\tdevice_id\x18\t \x01(\x04R\bdeviceId\x12#\n" +
 	"\rresumes_drain\x18\n" +
-	" \x01(\bR\fresumesDrain\":\n" +
+	" \x01(\bR\fresumesDrain\x12.\n" +
+	"\x13lacks_rebuild_space\x18\f \x01(\bR\x11lacksRebuildSpace\":\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xa2\x02\n" +
+	"\aREMOVED\x10\x03\"\xe3\x02\n" +
 	"\vDriveReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -3789,7 +3876,14 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vmount_point\x18\t \x01(\bR\n" +
 	"mountPoint\x12\x1b\n" +
 	"\tdevice_id\x18\n" +
-	" \x01(\x04R\bdeviceId\"\xdf\x03\n" +
+	" \x01(\x04R\bdeviceId\x12?\n" +
+	"\fformer_slots\x18\f \x03(\v2\x1c.tristore.cluster.FormerSlotR\vformerSlots\"~\n" +
+	"\n" +
+	"FormerSlot\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12+\n" +
+	"\x11reclaimable_bytes\x18\x04 \x01(\x04R\x10reclaimableBytes\"\xdf\x03\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -4025,7 +4119,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Versioning)(0),         // 0: tristore.cluster.Versioning
 	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
@@ -4046,66 +4140,68 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Roles)(nil),           // 16: tristore.cluster.Roles
 	(*Drive)(nil),           // 17: tristore.cluster.Drive
 	(*DriveReport)(nil),     // 18: tristore.cluster.DriveReport
-	(*Group)(nil),           // 19: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 20: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 21: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 22: tristore.cluster.Cell
-	(*Bucket)(nil),          // 23: tristore.cluster.Bucket
-	(*Tag)(nil),             // 24: tristore.cluster.Tag
-	(*LifecycleRule)(nil),   // 25: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),       // 26: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 27: tristore.cluster.Scope
-	(*Extent)(nil),          // 28: tristore.cluster.Extent
-	(*SalvagedShard)(nil),   // 29: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),    // 30: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),    // 31: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 32: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 33: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 34: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),   // 35: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),    // 36: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),       // 37: tristore.cluster.ClockStep
+	(*FormerSlot)(nil),      // 19: tristore.cluster.FormerSlot
+	(*Group)(nil),           // 20: tristore.cluster.Group
+	(*FormerDrive)(nil),     // 21: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),        // 22: tristore.cluster.SlotMove
+	(*Cell)(nil),            // 23: tristore.cluster.Cell
+	(*Bucket)(nil),          // 24: tristore.cluster.Bucket
+	(*Tag)(nil),             // 25: tristore.cluster.Tag
+	(*LifecycleRule)(nil),   // 26: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),       // 27: tristore.cluster.AccessKey
+	(*Scope)(nil),           // 28: tristore.cluster.Scope
+	(*Extent)(nil),          // 29: tristore.cluster.Extent
+	(*SalvagedShard)(nil),   // 30: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),    // 31: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),    // 32: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 33: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 34: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 35: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),   // 36: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),    // 37: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),       // 38: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
 	14, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
 	17, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	19, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	22, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	23, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	26, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	20, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	23, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	24, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	27, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	12, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
 	13, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	11, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	10, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	36, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	37, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	16, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	2,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	15, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
 	3,  // 15: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	4,  // 16: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	21, // 17: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	20, // 18: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	5,  // 19: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	0,  // 20: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	25, // 21: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	24, // 22: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	24, // 23: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	27, // 24: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	6,  // 25: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	1,  // 26: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	30, // 27: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	29, // 28: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	32, // 29: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 30: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 31: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 32: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	37, // 33: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 16: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
+	4,  // 17: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	22, // 18: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	21, // 19: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	5,  // 20: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	0,  // 21: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	26, // 22: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	25, // 23: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	25, // 24: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	28, // 25: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	6,  // 26: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	1,  // 27: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	31, // 28: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	30, // 29: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	33, // 30: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	6,  // 31: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	1,  // 32: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	7,  // 33: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	38, // 34: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4113,14 +4209,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

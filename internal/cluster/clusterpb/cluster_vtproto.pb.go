@@ -358,6 +358,7 @@ func (m *Drive) CloneVT() *Drive {
 	r.MountPoint = m.MountPoint
 	r.DeviceId = m.DeviceId
 	r.ResumesDrain = m.ResumesDrain
+	r.LacksRebuildSpace = m.LacksRebuildSpace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +385,13 @@ func (m *DriveReport) CloneVT() *DriveReport {
 	r.Slow = m.Slow
 	r.MountPoint = m.MountPoint
 	r.DeviceId = m.DeviceId
+	if rhs := m.FormerSlots; rhs != nil {
+		tmpContainer := make([]*FormerSlot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FormerSlots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +400,26 @@ func (m *DriveReport) CloneVT() *DriveReport {
 }
 
 func (m *DriveReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FormerSlot) CloneVT() *FormerSlot {
+	if m == nil {
+		return (*FormerSlot)(nil)
+	}
+	r := new(FormerSlot)
+	r.GroupId = m.GroupId
+	r.Slot = m.Slot
+	r.Bytes = m.Bytes
+	r.ReclaimableBytes = m.ReclaimableBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FormerSlot) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1559,6 +1587,9 @@ func (this *Drive) EqualVT(that *Drive) bool {
 	if this.ResumesDrain != that.ResumesDrain {
 		return false
 	}
+	if this.LacksRebuildSpace != that.LacksRebuildSpace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1605,11 +1636,56 @@ func (this *DriveReport) EqualVT(that *DriveReport) bool {
 	if this.DeviceId != that.DeviceId {
 		return false
 	}
+	if len(this.FormerSlots) != len(that.FormerSlots) {
+		return false
+	}
+	for i, vx := range this.FormerSlots {
+		vy := that.FormerSlots[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FormerSlot{}
+			}
+			if q == nil {
+				q = &FormerSlot{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *DriveReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DriveReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FormerSlot) EqualVT(that *FormerSlot) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.GroupId != that.GroupId {
+		return false
+	}
+	if this.Slot != that.Slot {
+		return false
+	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
+	if this.ReclaimableBytes != that.ReclaimableBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FormerSlot) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FormerSlot)
 	if !ok {
 		return false
 	}
@@ -3600,6 +3676,16 @@ func (m *Drive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksRebuildSpace {
+		i--
+		if m.LacksRebuildSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ResumesDrain {
 		i--
 		if m.ResumesDrain {
@@ -3701,6 +3787,18 @@ func (m *DriveReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerSlots) > 0 {
+		for iNdEx := len(m.FormerSlots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerSlots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.DeviceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceId))
 		i--
@@ -3770,6 +3868,59 @@ func (m *DriveReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FormerSlot) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FormerSlot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FormerSlot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReclaimableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimableBytes))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.GroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5837,6 +5988,9 @@ func (m *Drive) SizeVT() (n int) {
 	if m.ResumesDrain {
 		n += 2
 	}
+	if m.LacksRebuildSpace {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5878,6 +6032,34 @@ func (m *DriveReport) SizeVT() (n int) {
 	}
 	if m.DeviceId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceId))
+	}
+	if len(m.FormerSlots) > 0 {
+		for _, e := range m.FormerSlots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FormerSlot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if m.Slot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	}
+	if m.Bytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.ReclaimableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9679,6 +9861,26 @@ func (m *Drive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumesDrain = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRebuildSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRebuildSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9936,6 +10138,167 @@ func (m *DriveReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeviceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSlots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerSlots = append(m.FormerSlots, &FormerSlot{})
+			if err := m.FormerSlots[len(m.FormerSlots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FormerSlot) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FormerSlot: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FormerSlot: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+			}
+			m.GroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			m.Slot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimableBytes", wireType)
+			}
+			m.ReclaimableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,5 +24,7 @@ func (c *Client) ReadDeletionState(ctx context.Context, groupID uint32, extentID
 	if err := cluster.CheckGeneration(response.Group.Generation, c.Map().Groups[groupID].GetGeneration()); err != nil {
 		return cluster.DeletionState{}, err
 	}
-	return cluster.NewDeletionState(response.Group, response.Extents, response.QuarantinePeriodMs, response.ClockHistory), nil
+	state := cluster.NewDeletionState(response.Group, response.Extents, response.QuarantinePeriodMs, response.ClockHistory)
+	state.RecoveryPointAge = cluster.Duration(response.RecoveryPointAgeMs)
+	return state, nil
 }

@@ -96,6 +96,7 @@ type DeletionState struct {
 	Group                    *clusterpb.Group        `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Extents                  []*clusterpb.Extent     `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"` // Those of the request that exist.
 	QuarantinePeriodMs       int64                   `protobuf:"varint,3,opt,name=quarantine_period_ms,json=quarantinePeriodMs,proto3" json:"quarantine_period_ms,omitempty"`
+	RecoveryPointAgeMs       int64                   `protobuf:"varint,9,opt,name=recovery_point_age_ms,json=recoveryPointAgeMs,proto3" json:"recovery_point_age_ms,omitempty"` // Zero unless the recovery points are late.
 	ClockHistory             *clusterpb.ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"`
 	DeletionsSuspendedReason string                  `protobuf:"bytes,4,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
 	LastExtentSequence       uint64                  `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
@@ -155,6 +156,13 @@ func (x *DeletionState) GetQuarantinePeriodMs() int64 {
 	return 0
 }
 
+func (x *DeletionState) GetRecoveryPointAgeMs() int64 {
+	if x != nil {
+		return x.RecoveryPointAgeMs
+	}
+	return 0
+}
+
 func (x *DeletionState) GetClockHistory() *clusterpb.ClockHistory {
 	if x != nil {
 		return x.ClockHistory
@@ -194,11 +202,12 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xff\x02\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xb2\x03\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
-	"\x14quarantine_period_ms\x18\x03 \x01(\x03R\x12quarantinePeriodMs\x12C\n" +
+	"\x14quarantine_period_ms\x18\x03 \x01(\x03R\x12quarantinePeriodMs\x121\n" +
+	"\x15recovery_point_age_ms\x18\t \x01(\x03R\x12recoveryPointAgeMs\x12C\n" +
 	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x12<\n" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
 	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +

@@ -52,6 +52,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r := new(DeletionState)
 	r.Group = m.Group.CloneVT()
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
+	r.RecoveryPointAgeMs = m.RecoveryPointAgeMs
 	r.ClockHistory = m.ClockHistory.CloneVT()
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
@@ -144,6 +145,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 		return false
 	}
 	if this.LastBucketId != that.LastBucketId {
+		return false
+	}
+	if this.RecoveryPointAgeMs != that.RecoveryPointAgeMs {
 		return false
 	}
 	if !this.ClockHistory.EqualVT(that.ClockHistory) {
@@ -264,6 +268,11 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if m.RecoveryPointAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryPointAgeMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LastBucketId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBucketId))
 		i--
@@ -361,6 +370,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.LastBucketId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBucketId))
+	}
+	if m.RecoveryPointAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointAgeMs))
 	}
 	if m.ClockHistory != nil {
 		l = m.ClockHistory.SizeVT()
@@ -706,6 +718,25 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastBucketId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryPointAgeMs", wireType)
+			}
+			m.RecoveryPointAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryPointAgeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

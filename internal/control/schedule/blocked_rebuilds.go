@@ -55,22 +55,31 @@ func (o *Observation) lacksRepairSpace(entity *clusterpb.Drive, byteCount int64)
 	if report == nil {
 		return false
 	}
-	writableBytes := int64(report.AvailableBytes) - drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepair)
+	writableBytes := countRepairableBytes(report) + int64(o.countReclaimableBytes(report))
 	return writableBytes <= 0 || entity.Full && writableBytes < byteCount
 }
 
+// countRepairableBytes returns the space that repair can write on the drive of report. It may be negative.
+func countRepairableBytes(report *clusterpb.DriveReport) int64 {
+	return int64(report.AvailableBytes) - drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepair)
+}
+
+// replaceSlotForRebuild chooses a drive on which the slot leaves the reserve of class free.
+func replaceSlotForRebuild(layout *placement.Layout, groupID uint32, slot int, class drive.Class) (uint64, error) {
+	return layout.ReplaceSlotForRebuild(groupID, slot, func(capacityBytes uint64) uint64 {
+		return uint64(drive.ComputeDefaultReserve(int64(capacityBytes), class))
+	})
+}
+
 // planRebuildMoves returns at most limit moves of the blocked slots. Unlike a replacement, a move keeps the shards
-// that the full drive has. Its destination must not become full, which would cancel the move.
+// that the full drive has. Its destination must not stay full, which would cancel the move.
 func planRebuildMoves(layout *placement.Layout, blocked []placement.Move, limit int) []placement.Move {
-	computeReserve := func(capacityBytes uint64) uint64 {
-		return uint64(drive.ComputeDefaultReserve(int64(capacityBytes), drive.ClassClient))
-	}
 	var moves []placement.Move
 	for _, move := range blocked {
 		if len(moves) >= limit {
 			break
 		}
-		if destination, err := layout.ReplaceSlotWithHeadroom(move.Group, move.Slot, computeReserve); err == nil {
+		if destination, err := replaceSlotForRebuild(layout, move.Group, move.Slot, drive.ClassClient); err == nil {
 			move.Destination = destination
 			moves = append(moves, move)
 		}

@@ -42,8 +42,9 @@ func PlanDrives(o *Observation) []*clusterpb.Drive {
 
 type drivePlanner struct {
 	*Observation
-	changed    map[uint64]*clusterpb.Drive
-	slotCounts map[uint64]int // computed on first use
+	changed      map[uint64]*clusterpb.Drive
+	slotCounts   map[uint64]int   // computed on first use
+	rebuildBytes map[uint64]int64 // computed on first use
 }
 
 func isWorking(report *clusterpb.DriveReport) bool { return report.Id != 0 && report.Failure == "" }
@@ -55,14 +56,16 @@ func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.Drive
 		return
 	}
 	capacityChange := math.Abs(float64(report.CapacityBytes) - float64(current.GetCapacityBytes()))
+	lacksRebuildSpace := p.lacksRebuildSpace(report)
 	if current != nil && current.NodeId == node.Id && current.Path == report.Path && current.Full == report.Full &&
-		current.MountPoint == report.MountPoint && current.DeviceId == report.DeviceId &&
+		current.MountPoint == report.MountPoint && current.DeviceId == report.DeviceId && current.LacksRebuildSpace == lacksRebuildSpace &&
 		current.State != clusterpb.Drive_FAILED && capacityChange <= capacityTolerance*float64(current.CapacityBytes) {
 		return
 	}
 	next := &clusterpb.Drive{
 		ModifiedVersion: current.GetModifiedVersion(), Id: report.Id, NodeId: node.Id, Path: report.Path,
 		CapacityBytes: report.CapacityBytes, Full: report.Full, MountPoint: report.MountPoint, DeviceId: report.DeviceId,
+		LacksRebuildSpace: lacksRebuildSpace,
 	}
 	if current.GetState() == clusterpb.Drive_DRAINING || current.GetResumesDrain() {
 		next.State = clusterpb.Drive_DRAINING

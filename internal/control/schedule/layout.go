@@ -38,7 +38,8 @@ func BuildLayout(o *Observation, includesMove func(groupID uint32) bool, random 
 			ID: entity.Id, Machine: DescribeNode(node).IdentifyMachine(), Site: int(node.Site), Rack: node.Rack,
 			CapacityBytes: entity.CapacityBytes, Eligible: isDriveEligible(m, entity), Full: entity.Full,
 			UsedBytes:      report.GetCapacityBytes() - min(report.GetAvailableBytes(), report.GetCapacityBytes()) + pendingBytes[entity.Id],
-			IsUsageUnknown: report == nil,
+			ReserveBytes:   uint64(drive.ComputeDefaultReserve(int64(entity.CapacityBytes), drive.ClassClient)),
+			IsUsageUnknown: report == nil, FormerBytes: indexFormerBytes(report), ReclaimableBytes: o.countReclaimableBytes(report),
 		})
 	}
 	groups := make([]placement.Group, 0, len(m.Groups))

@@ -40,7 +40,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {
 			moveCount++
-			if !o.canReceiveMove(move.DestinationDriveId) || hasUrgentRebuild && o.isMoveOptional(group) || slices.Contains(excessGroups, group) {
+			if !o.canContinueMove(group) || hasUrgentRebuild && o.isMoveOptional(group) || slices.Contains(excessGroups, group) {
 				move = nil
 			}
 		}
@@ -110,9 +110,11 @@ func (o *Observation) isMoveOptional(group *clusterpb.Group) bool {
 	return o.Map.IsDriveOnline(sourceID) && !o.Map.Drives[sourceID].Full && !IsDriveDraining(o.Map, sourceID)
 }
 
-func (o *Observation) canReceiveMove(driveID uint64) bool {
-	drive := o.Map.Drives[driveID]
-	return o.Map.IsDriveUsable(driveID) && !drive.Full && !IsDriveDraining(o.Map, driveID) &&
+// canContinueMove reports whether the destination of the move of group can receive its slot.
+func (o *Observation) canContinueMove(group *clusterpb.Group) bool {
+	drive := o.Map.Drives[group.Move.DestinationDriveId]
+	hasSpace := !drive.Full || o.isRebuildMove(group) && o.countReclaimableBytes(o.findDriveReport(drive)) > 0
+	return o.Map.IsDriveUsable(drive.Id) && hasSpace && !IsDriveDraining(o.Map, drive.Id) &&
 		o.Nodes[drive.NodeId].Silence < moveCancelDelay
 }
 

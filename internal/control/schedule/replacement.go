@@ -7,7 +7,9 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/placement"
 )
 
 // PlanSlotChanges returns, lowest margin first, the selected groups as they should be after a fence:
@@ -43,9 +45,9 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.margin, b.margin), cmp.Compare(a.group.Id, b.group.Id))
 	})
-	var replaceSlot func(groupID uint32, slot int) (uint64, error)
+	var layout *placement.Layout
 	if len(hasLostSlots) > 0 {
-		replaceSlot = BuildLayout(o, func(groupID uint32) bool { return !hasLostSlots[groupID] }, random).ReplaceSlot
+		layout = BuildLayout(o, func(groupID uint32) bool { return !hasLostSlots[groupID] }, random)
 	}
 	var changed []*clusterpb.Group
 	for _, candidate := range candidates {
@@ -53,7 +55,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		next.State = clusterpb.Group_ACTIVE
 		for slot := range candidate.lostSlots.All() {
 			// A site without a spare drive keeps the slot as it is; the health report says so.
-			if driveID, err := replaceSlot(group.Id, slot); err == nil {
+			if driveID, err := replaceSlotForRebuild(layout, group.Id, slot, drive.ClassRepair); err == nil {
 				next.FormerDrives = append(next.FormerDrives, &clusterpb.FormerDrive{Slot: uint32(slot), DriveId: group.DriveIds[slot]})
 				next.DriveIds[slot], next.Move = driveID, nil
 				next.SetRebuildingSlots(next.RebuildingSlots().With(slot))

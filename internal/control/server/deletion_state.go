@@ -43,7 +43,8 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 	}
 	response, err := l.readDeletionState(ctx, request)
 	if err == nil {
-		response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, l.computeRecoveryPointAgeMs())
+		response.RecoveryPointAgeMs = l.computeRecoveryPointAgeMs()
+		response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, response.RecoveryPointAgeMs)
 	}
 	return response, err
 }

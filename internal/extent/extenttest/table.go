@@ -19,11 +19,12 @@ import (
 type Table struct {
 	source *drivetest.Source
 
-	mutex       sync.Mutex
-	rows        map[uint64]*clusterpb.Extent
-	sequence    uint64
-	deadWriters map[uint64]bool
-	resumed     chan struct{} // Nil unless the table is paused.
+	mutex            sync.Mutex
+	rows             map[uint64]*clusterpb.Extent
+	sequence         uint64
+	deadWriters      map[uint64]bool
+	recoveryPointAge time.Duration
+	resumed          chan struct{} // Nil unless the table is paused.
 }
 
 // NewTable returns an empty table.
@@ -49,6 +50,13 @@ func (t *Table) MarkWriterDead(writerID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.deadWriters[writerID] = true
+}
+
+// SetRecoveryPointAge sets the RecoveryPointAge of the deletion states.
+func (t *Table) SetRecoveryPointAge(age time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recoveryPointAge = age
 }
 
 // ReplaceSlot puts driveID into a slot in the group's next generation, and marks the slot missing in
@@ -263,5 +271,9 @@ func (t *Table) ReadDeletionState(ctx context.Context, groupID uint32, extentIDs
 		return cluster.DeletionState{}, cluster.ErrDeletionsSuspended
 	}
 	rows, err := t.GetExtents(ctx, extentIDs)
-	return cluster.NewDeletionState(clusterMap.Groups[groupID], rows, clusterMap.Settings().QuarantinePeriodMs, clusterMap.Header.GetClockHistory()), err
+	state := cluster.NewDeletionState(clusterMap.Groups[groupID], rows, clusterMap.Settings().QuarantinePeriodMs, clusterMap.Header.GetClockHistory())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state.RecoveryPointAge = t.recoveryPointAge
+	return state, err
 }

@@ -118,15 +118,10 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 			if shard.NodeID != r.destination.NodeID {
 				r.service.drives.WaitForPacer(ctx, r.class, blockCount)
 			}
-			var read *buffer.Buffer
 			startTime := time.Now()
-			read, states, failure = r.readShard(ctx, shard, firstBlock, blockCount)
+			states, failure = r.service.readBlocks(ctx, r.class, shard, firstBlock, blocks)
 			if shard != r.destination {
 				r.service.latencies.recordLatency(shard.DriveID, time.Since(startTime))
-			}
-			if failure == nil {
-				copy(blocks, read.Bytes)
-				read.Release()
 			}
 		}
 		return states, failure

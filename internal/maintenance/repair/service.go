@@ -14,6 +14,7 @@
 //     current drive show that its slot is complete there, and only at a generation at
 //     which its drive does not hold the slot. A rebuild first fences its destination at the current
 //     generation, so a delayed deletion cannot remove a file that has become current again.
+//     Only a blocked rebuild shortens that quarantine; reclaimSpace states its conditions.
 //  4. A slot that lacks only lost stripes is recorded as salvaged, which ends its rebuild. It stays missing, and no read
 //     consults that record. A stripe that unreachable drives could complete is not lost. Each scrub, the return of one of
 //     the group's drives, and blocks from a former drive remove the records, so that the lost stripes are retried.
@@ -44,13 +45,14 @@ import (
 
 // Crash and pause points of repair.
 const (
-	PointBeforeWrite       fault.Point = "repair.before_write"
-	PointAfterWrite        fault.Point = "repair.after_write"
-	PointBeforeRecord      fault.Point = "repair.before_record"
-	PointBeforeStaleDelete fault.Point = "repair.before_stale_delete"
+	PointBeforeWrite         fault.Point = "repair.before_write"
+	PointAfterWrite          fault.Point = "repair.after_write"
+	PointBeforeRecord        fault.Point = "repair.before_record"
+	PointBeforeStaleDelete   fault.Point = "repair.before_stale_delete"
+	PointAfterSuccessorCheck fault.Point = "repair.after_successor_check"
 )
 
-// FaultPoints lists the points that this package reaches.
+// FaultPoints lists the points that this package reaches while the drives have space.
 var FaultPoints = []fault.Point{PointBeforeWrite, PointAfterWrite, PointBeforeRecord, PointBeforeStaleDelete}
 
 const (
@@ -96,6 +98,7 @@ type Service struct {
 	workers                       *worker.Group
 	latencies                     sourceLatencies
 	maintained                    atomic.Pointer[maintainedGroups]
+	formerSlots                   formerSlotTable
 	// The results of CountPartialBlocks.
 	repairedBlocks, copiedBlocks atomic.Int64
 }
@@ -117,7 +120,8 @@ func Start(config Config) *Service {
 	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)
 	s.workers.Go(newDispatcher(s).run)
 	s.workers.Go(s.runSeals)
-	s.workers.Repeat(waitForSweep, (&sweeper{Service: s, quarantine: maintenance.FileQuarantine{}}).sweepDrives)
+	s.workers.Repeat(waitForSweep, (&sweeper{Service: s, quarantine: maintenance.FileQuarantine{}, fileStates: map[drive.Shard]staleFileState{}}).sweepDrives)
+	s.workers.Repeat(waitForReclamation, s.reclaimSpace)
 	return s
 }
 

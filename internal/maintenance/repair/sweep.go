@@ -35,8 +35,10 @@ type sweeper struct {
 	// Listing a group that the drive belongs to is expensive, so that is done once per generation.
 	cleanMemberships map[membership]bool
 	quarantine       maintenance.FileQuarantine
-	// staleFiles holds the files that the current sweep has found.
-	staleFiles map[drive.Shard]bool
+	// staleFiles holds the block counts of the files that the current sweep has found.
+	staleFiles map[drive.Shard]uint32
+	// fileStates holds what control last showed about those files.
+	fileStates map[drive.Shard]staleFileState
 	sweepCount int
 }
 
@@ -49,7 +51,7 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	clusterMap := s.config.Source.Map()
 	wasClean := s.cleanMemberships
 	s.cleanMemberships = map[membership]bool{}
-	s.staleFiles = map[drive.Shard]bool{}
+	s.staleFiles = map[drive.Shard]uint32{}
 	s.sweepCount++
 	maps.Copy(s.quarantine, s.config.QuarantineFile.LoadOnce(ctx))
 	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Map: clusterMap, Quarantine: s.quarantine}
@@ -68,7 +70,13 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 			s.logFailure(ctx, "stale shard files could not be deleted", err, "path", local.Path)
 		}
 	}
-	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return !s.staleFiles[shard] && !isUnlisted[shard.DriveID] })
+	isGone := func(shard drive.Shard) bool {
+		_, isStale := s.staleFiles[shard]
+		return !isStale && !isUnlisted[shard.DriveID]
+	}
+	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return isGone(shard) })
+	maps.DeleteFunc(s.fileStates, func(shard drive.Shard, _ staleFileState) bool { return isGone(shard) })
+	s.publishFormerSlots()
 	s.config.QuarantineFile.Save(ctx, s.quarantine)
 	if clusterMap.HasErasurePeriod() {
 		result.FileCount = len(s.staleFiles)
@@ -119,20 +127,19 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 	now := s.config.Clock.Now()
 	clusterMap := s.config.Source.Map()
 	isDue := s.sweepCount%sweepsPerRecheck == 0 || !clusterMap.Groups[groupID].RebuildingSlots().IsEmpty()
-	var extentIDs []uint64
+	var shards []drive.Shard
 	for _, file := range files {
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
-		s.staleFiles[shard] = true
-		extentIDs = append(extentIDs, file.ExtentID)
-		isDue = isDue || !s.quarantine.HasBegun(shard, now) ||
+		s.staleFiles[shard] = file.BlockCount
+		shards = append(shards, shard)
+		_, hasState := s.fileStates[shard]
+		isDue = isDue || !hasState || !s.quarantine.HasBegun(shard, now) ||
 			s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs), clusterMap.Header.ClockHistory)
 	}
 	if !isDue {
 		return nil
 	}
-	state, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (cluster.DeletionState, error) {
-		return s.config.Table.ReadDeletionState(ctx, groupID, extentIDs)
-	})
+	state, err := s.readDeletionState(ctx, groupID, shards)
 	// A drive may join a group that is being fenced. A map of another generation locates other drives.
 	if err != nil || state.Group.State == clusterpb.Group_FENCING || !slices.Equal(state.Group.DriveIds, clusterMap.Groups[groupID].DriveIds) {
 		return err
@@ -141,6 +148,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 	for _, file := range files {
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
 		row := state.Extents[file.ExtentID]
+		s.fileStates[shard] = staleFileState{hasExtent: row != nil, isReclaimable: isReclaimable(state, shard)}
 		blockCount := file.BlockCount
 		if row.GetBlockCount() > 0 && !row.HasProvisionalSeal {
 			blockCount = min(blockCount, row.BlockCount)
@@ -179,6 +187,7 @@ func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, 
 	}
 	if err == nil {
 		delete(s.quarantine, shard)
+		delete(s.fileStates, shard)
 		s.metrics.staleFiles.Inc()
 	}
 	return err

@@ -64,7 +64,7 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 }
 
 func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {
-	blocks, states, err := t.readShard(ctx, t.locateShard(slot), firstBlock, blockCount)
+	blocks, states, err := t.service.readShard(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
@@ -74,8 +74,18 @@ func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCoun
 }
 
 // readShard reads blocks with their states.
-func (t *target) readShard(ctx context.Context, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
+func (s *Service) readShard(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return t.service.drives.ReadAvailable(ctx, t.class, shard, firstBlock, blockCount)
+	return s.drives.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
+}
+
+// readBlocks fills blocks from shard, and returns their states.
+func (s *Service) readBlocks(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
+	read, states, err := s.readShard(ctx, class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
+	if err == nil {
+		copy(blocks, read.Bytes)
+		read.Release()
+	}
+	return states, err
 }
