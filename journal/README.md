@@ -168,6 +168,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
 - [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)
 - [Reads kept a range dated in the future after a correction](bug-reads-kept-the-time-floor-ahead.md)
+- [A stalled search of the index delayed the end of quarantines](bug-stalled-search-delayed-deletion.md)
 - [Rebalancing filled a site that was 60% full](bug-rebalancing-filled-a-site.md)
 - [Rebalancing oscillated on drives with few extents](bug-rebalancing-oscillates.md)
 - [A slot whose drive filled during its rebuild was not reassigned](bug-rebuild-stays-on-full-drive.md)

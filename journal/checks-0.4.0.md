@@ -61,7 +61,7 @@ These were seen once or only read, and have no test.
 - Ten concurrent DeleteObjects clients with 1,000 keys each got `SlowDown` for 18 of 48 requests, and none with 0.3.0.
 - The retention logs nothing when it records a fork.
 - The list of lost uploads can count the bytes of an overwritten object twice if the repacker has merged its records.
-- In simulation seed 982085, two quarantined extents with an undecodable stripe were not deleted within the 2 minutes that the test allows. By the timing, the search of the index was in its pause of four times its last duration. Six repetitions passed.
+- In simulation seed 982085, two quarantined extents with an undecodable stripe were not deleted within the 2 minutes that the test allows. By the timing, the search of the index was in its pause of four times its last duration. Six repetitions passed. That pause was [shortened](bug-stalled-search-delayed-deletion.md) since.
 - The repacker checks for suspended deletions and erasure requests before a call that can block for 30 s, so one batch of relocations might follow a stale check.
 - With a time floor that is ahead, a hidden version may keep its predecessor's date. A periodic purge with a stale map may not wait for the change log.
 - No test fails without the sync of a trim, or covers the paging of incomplete uploads in `recover`. The model of forks does not include idle copies.

@@ -23,6 +23,9 @@ const (
 	maxSearchedExtents = 16384
 	// searchPauseFactor times the duration of a search separates it from the next one, unless a new extent needs that.
 	searchPauseFactor = 4
+	// maxPageDuration is the most that one page adds to that duration. A page takes about 50 ms; a search that took much
+	// longer has waited for a fault to end, which put no load on the index.
+	maxPageDuration = time.Second
 	// maxFoundRecords bounds the results of a search that are in memory.
 	maxFoundRecords = 16384
 )
@@ -32,6 +35,7 @@ type indexSearcher struct {
 	*collector
 	lastRows     map[uint64]*clusterpb.Extent
 	pauseEndTime time.Time
+	pageCount    int // The pages that the running search has read.
 }
 
 // collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose record table therefore
@@ -52,8 +56,10 @@ func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
 		return err
 	}
 	start := time.Now()
+	s.pageCount = 0
 	err = s.reclaimUnrecoverable(ctx, rows)
-	s.lastRows, s.pauseEndTime = rows, time.Now().Add(searchPauseFactor*time.Since(start))
+	duration := min(time.Since(start), time.Duration(s.pageCount+1)*maxPageDuration)
+	s.lastRows, s.pauseEndTime = rows, time.Now().Add(searchPauseFactor*duration)
 	return err
 }
 
@@ -102,30 +108,30 @@ func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) 
 // reclaimUnrecoverable moves the readable records out of the extents, and quarantines or deletes those that no
 // other record refers to. Once the floors are raised, no key can gain a reference to them: locators
 // never cross keys.
-func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*clusterpb.Extent) error {
+func (s *indexSearcher) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*clusterpb.Extent) error {
 	var floor uint64
 	for _, row := range rows {
 		floor = max(floor, row.Epoch+1)
 	}
 	floorContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	if err := c.Index.RaiseEpochFloorEverywhere(floorContext, floor); err != nil {
+	if err := s.Index.RaiseEpochFloorEverywhere(floorContext, floor); err != nil {
 		return fmt.Errorf("raise every epoch floor to %d: %w", floor, err)
 	}
-	c.config.Hook.Reach(PointAfterFloor)
-	c.config.Hook.Reach(PointBeforeSearch)
-	startedMs := c.Clock.Now().UnixMilli()
+	s.config.Hook.Reach(PointAfterFloor)
+	s.config.Hook.Reach(PointBeforeSearch)
+	startedMs := s.Clock.Now().UnixMilli()
 	remainingBytes, failures := map[uint64]uint64{}, map[uint64]error{}
 	found, foundCount := map[uint64][]format.RecordEntry{}, 0
 	evacuateFound := func() {
 		for extentID, entries := range found {
-			byteCount, err := c.evacuateRecords(ctx, entries, rows[extentID], startedMs)
+			byteCount, err := s.evacuateRecords(ctx, entries, rows[extentID], startedMs)
 			remainingBytes[extentID] += byteCount
 			failures[extentID] = cmp.Or(failures[extentID], err)
 		}
 		clear(found)
 	}
-	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.RecordEntry) {
+	err := s.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.RecordEntry) {
 		found[entry.Locator.ExtentId] = append(found[entry.Locator.ExtentId], entry)
 		foundCount++
 		if foundCount%maxFoundRecords == 0 {
@@ -138,7 +144,7 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 	evacuateFound()
 	for extentID, row := range rows {
 		if failures[extentID] == nil {
-			failures[extentID] = c.applySearchResult(ctx, row, remainingBytes[extentID])
+			failures[extentID] = s.applySearchResult(ctx, row, remainingBytes[extentID])
 		}
 	}
 	return errors.Join(slices.Collect(maps.Values(failures))...)
@@ -181,14 +187,15 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 
 // searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.
 // Only a page has a timeout, because the whole scan can take hours.
-func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.RecordEntry)) error {
+func (s *indexSearcher) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.RecordEntry)) error {
 	for cursor := []byte(nil); ; {
 		pageContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
-		keys, nextCursor, err := c.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
+		keys, nextCursor, err := s.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("search the index from key %x: %w", cursor, err)
 		}
+		s.pageCount++
 		for _, key := range keys {
 			for _, locator := range key.Locators {
 				visit(format.RecordEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
