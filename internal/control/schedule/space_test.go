@@ -49,6 +49,10 @@ func TestRebalancingLeavesSpaceForARebuild(t *testing.T) {
 			if group.Move != nil {
 				moveCount++
 				m.writeSlot(group.Id, group.Move.DestinationDriveId)
+				slotBytes := cluster.CountSlotBlocks(m.Summaries[group.Id]) * drive.BlockSize
+				if availableBytes := m.findReport(group.Move.DestinationDriveId).AvailableBytes; availableBytes < slotBytes/2 {
+					t.Errorf("a move of %d bytes has left %d bytes for clients, expected at least half as many", slotBytes, availableBytes)
+				}
 				m.Summaries[group.Id].Classes[0].CopiedMoveId = group.Move.Id
 			}
 		}
