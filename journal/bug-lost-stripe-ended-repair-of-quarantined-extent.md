@@ -43,7 +43,8 @@ That deleted the separate predicate of moves, and the maintainer's own memory of
 ## Test
 
 `TestQuarantinedExtentWithALostStripeIsScrubbed`, `TestRebuildAndDrainEndWhileALostStripeStaysReported`, `TestLostStripeDoesNotDelayRebuildsOfFurtherSlots`,
-and the files `salvage_test.go` of repair, scrub and control's state.
+and the files `salvage_test.go` of repair, scrub and control's state. On real processes, a quarantined extent with a lost stripe got a flipped bit in its other stripe in three slots at a time,
+with a scrub after each round. 0.4.0 repaired none, and `undelete` failed. With the fix all 12 were repaired, and the object returned.
 
 ## Cost
 

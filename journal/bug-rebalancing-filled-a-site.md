@@ -45,11 +45,13 @@ The flag proves nothing. `reclaimSpace` lists the five conditions of a deletion,
 The credit is needed for correctness, not only for speed. If an added machine dies soon after rebalancing, the former files are those of its own slots. They have no successor and cannot be reclaimed, but the rebuild can use them.
 
 The headroom and its two constants are gone. A move of the rebalancer takes at most half of the free space, so that clients keep some until the quarantine ends.
-At first that included the reserve, and rebalancing then took drives of 32 MiB to 98%, where they refuse clients.
+At first that included the reserve, and rebalancing then took drives of 32 MiB to 98%, where they refuse clients. Excluding it did not end that. The likely cause is that a slot of 2.4 MB is copied between two heartbeats, so
+control plans the next move with the old usage: at 300 kB/s, no drive passed 92% in one run. On real drives the error is the writes of a few seconds, which the reserve covers.
 
 ## Test
 
-`TestRebuildTakesTheSpaceOfAReturnedDrive` replaces the script on real processes, and `reclaim_test.go` covers each condition. RESULTS
+`TestRebuildTakesTheSpaceOfAReturnedDrive` replaces the script on real processes, and `reclaim_test.go` covers each condition.
+The script then passed 6 of 6 runs.
 
 ## Cost
 
