@@ -19,6 +19,8 @@ const (
 	// maxTimeRecordAge is how far the cluster time can be beyond its record while control has a quorum. A leader without
 	// a time waits at most this long for nodes that have kept it, so the record plus the wait is never in the future.
 	maxTimeRecordAge = 2 * timeRecordInterval
+	// minRunningNodeCount keeps the monotonic clock of one node from setting the first time.
+	minRunningNodeCount = 2
 )
 
 // runTimeRecords stores the cluster time, so that a restart with clocks that are behind does not step it back.
@@ -77,10 +79,14 @@ func (s *timeSource) prepareFirstVote(m *cluster.Map, wallClocks [][]int64) bool
 			s.samples[nodeID] = sample
 		}
 	}
-	if runningNs != 0 || time.Since(s.firstVoteAt) >= maxTimeRecordAge {
+	switch {
+	case time.Since(s.firstVoteAt) >= maxTimeRecordAge:
 		return true
+	case runningNs != 0: // The other nodes of a site that was down may follow its first.
+		return len(s.listRunningTimes()) >= minRunningNodeCount
+	default:
+		return len(wallClocks) == cluster.SiteCount && s.hasEverySample(m) && chooseClusterTime(wallClocks, 0) >= s.recordedNs+int64(maxTimeRecordAge)
 	}
-	return len(wallClocks) == cluster.SiteCount && s.hasEverySample(m) && chooseClusterTime(wallClocks, 0) >= s.recordedNs+int64(maxTimeRecordAge)
 }
 
 // hasEverySample reports whether no live node may yet report a cluster time.
@@ -110,22 +116,25 @@ func (s *timeSource) findRunningTime(m *cluster.Map) (runningNs int64) {
 }
 
 // computeMinStartTime returns a time that the cluster time has certainly reached: the record plus the time since it
-// was read, or the median of the nodes that have kept the cluster time. One such node is not enough.
+// was read, or the median of the nodes that have kept the cluster time.
 func (s *timeSource) computeMinStartTime() int64 {
 	var minNs int64
 	if s.recordedNs != 0 {
 		minNs = s.recordedNs + int64(time.Since(s.recordedAt))
 	}
-	var runningTimesNs []int64
-	for _, sample := range s.samples {
-		if sample.clusterTimeNs != 0 {
-			runningTimesNs = append(runningTimesNs, sample.clusterTimeNs+int64(time.Since(sample.receivedAt)))
-		}
-	}
-	if len(runningTimesNs) > 1 {
+	if runningTimesNs := s.listRunningTimes(); len(runningTimesNs) >= minRunningNodeCount {
 		minNs = max(minNs, findMedian(runningTimesNs))
 	}
 	return minNs
+}
+
+func (s *timeSource) listRunningTimes() (timesNs []int64) {
+	for _, sample := range s.samples {
+		if sample.clusterTimeNs != 0 {
+			timesNs = append(timesNs, sample.clusterTimeNs+int64(time.Since(sample.receivedAt)))
+		}
+	}
+	return timesNs
 }
 
 // listSiteTimes returns the vote of each site in ascending order. Gateways check expiries against the last element,

@@ -73,6 +73,7 @@ func TestRestartedLeaderUsesOnlyAConfirmedTimeOfARunningSite(t *testing.T) {
 		"restarted sites are behind":          {restartedOffset: -time.Hour},
 		"clocks stopped during the outage":    {restartedOffset: -time.Hour, outage: time.Hour},
 		"the running site was paused":         {runningOffset: -time.Hour},
+		"it was paused before an outage":      {runningOffset: -time.Hour, outage: 10 * time.Minute},
 		"the running site missed a step back": {runningOffset: time.Hour, hasStepBack: true},
 	} {
 		for _, senderIDs := range [][]uint32{{1, 2, 3}, {3, 1, 2}, {1, 3, 2}} {
@@ -96,6 +97,8 @@ func TestRestartedLeaderUsesOnlyAConfirmedTimeOfARunningSite(t *testing.T) {
 				source.recordHeartbeat(m, nodeID, heartbeat)
 				m.Header.ClockHistory = source.updateTime(m, false)
 			}
+			source.firstVoteAt = source.firstVoteAt.Add(-maxTimeRecordAge)
+			m.Header.ClockHistory = source.updateTime(m, false)
 			source.updateTime(m, false)
 			if !control.AreClocksClose(source.ReadNs(), time.Now().UnixNano()) {
 				t.Errorf("%s, senders %v: the cluster time is %v, expected %v", name, senderIDs, time.Unix(0, source.ReadNs()), time.Now())
@@ -224,5 +227,23 @@ func TestSmallCorrectionsThatAddUpToAStepOnlySlowTheTime(t *testing.T) {
 		if (offset-2*correction).Abs() > clockTolerance || len(steps) != 1 {
 			t.Errorf("the cluster time has offset %v and the steps %v, expected %v and one step", offset, steps, 2*correction)
 		}
+	})
+}
+
+func TestRestartedLeaderWaitsForASecondNodeOfASiteThatWasDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-90*time.Second))
+		m.clusterMap.Nodes[4] = &clusterpb.Node{Site: 2, Down: true}
+		buildHeartbeat := func(nodeID uint32, now time.Time) *controlpb.HeartbeatRequest {
+			heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: now.Add(-time.Hour).UnixNano()}
+			if m.clusterMap.Nodes[nodeID].Site == 2 {
+				heartbeat.WallClockStepNs, heartbeat.ClusterTimeNs = -int64(time.Hour), now.UnixNano()
+			}
+			return heartbeat
+		}
+		for _, nodeID := range []uint32{1, 2, 3} {
+			m.recordHeartbeat(m.clusterMap, nodeID, buildHeartbeat(nodeID, time.Now()))
+		}
+		m.runFor(t, 5*time.Second, 0, buildHeartbeat)
 	})
 }
