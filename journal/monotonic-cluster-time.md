@@ -45,6 +45,8 @@ An error forward used to heal at the next vote, and is now permanent. Three path
 
 A mutation check then showed that one test passed by luck: the first node of a returning site counted as the whole site, so the leader stopped waiting, yet one node does not bound the time. It now waits for a second.
 
+The reset first held a mutex during its commit, which hung a test once: virtual time stands still while a goroutine waits for a mutex. 52 runs of the new tests had not shown it; `TestConcurrentResetsKeepARightTime` does.
+
 The record also broke two recovery tests, which no reading had predicted. A recovery copies a single surviving replica only if the log reaches its position, and control's position now
 advances without any logged change, so `recover` always asked for `--trust-single-survivor`. The log now has to reach the survivor's last logged change.
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -210,5 +211,27 @@ func TestWritesAfterAResetAreDatedByTheNewTime(t *testing.T) {
 		if timeEpoch := f.Node(0).Control.FindTimeEpoch(earlierMs); timeEpoch != 0 {
 			t.Errorf("a time from before the reset has time epoch %d, expected 0", timeEpoch)
 		}
+	})
+}
+
+// The resets cover several updates of the time by the leader.
+func TestConcurrentResetsKeepARightTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		time.Sleep(3 * time.Second)
+		var requests sync.WaitGroup
+		for range 2 {
+			requests.Go(func() {
+				for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+					if err := f.requestTimeReset(); err != nil {
+						t.Errorf("reset the time: %v", err)
+						return
+					}
+				}
+			})
+		}
+		requests.Wait()
+		f.requireClusterTime(0, 2*time.Second)
 	})
 }

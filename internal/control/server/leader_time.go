@@ -47,8 +47,9 @@ const (
 type timeSource struct {
 	*control.Clock
 
-	// resetMutex is held from the plan of a reset until the time has followed it. It precedes mutex.
-	resetMutex sync.Mutex
+	// resetToken is held from the plan of a reset until the time has followed it, and during updateTime. It precedes mutex.
+	// It is a channel because it is held during a commit, and virtual time stands still while a goroutine waits for a mutex.
+	resetToken chan struct{}
 	// mutex guards the fields below.
 	mutex   sync.Mutex
 	samples map[uint32]clockSample
@@ -116,7 +117,7 @@ func (s *clockSample) setStartOffset(referenceNs int64) {
 func newTimeSource(nodeClock *control.Clock, timeEpoch uint64, recordedNs int64) *timeSource {
 	source := &timeSource{
 		Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}, steps: newStepDetector(),
-		recordedNs: recordedNs, recordedAt: time.Now(), activeAt: time.Now(),
+		recordedNs: recordedNs, recordedAt: time.Now(), activeAt: time.Now(), resetToken: make(chan struct{}, 1),
 	}
 	if nowNs, nodeEpoch := nodeClock.ReadWithEpoch(); nowNs != 0 && nodeEpoch == timeEpoch {
 		source.SetTime(max(nowNs, recordedNs), timeEpoch)
@@ -174,8 +175,8 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 
 // updateTime moves the cluster time to the time that the sites vote for, and returns the clock history that m should have.
 func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterpb.ClockHistory {
-	s.resetMutex.Lock()
-	defer s.resetMutex.Unlock()
+	s.resetToken <- struct{}{}
+	defer func() { <-s.resetToken }()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardTimeAfterPause()

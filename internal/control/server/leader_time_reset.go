@@ -19,8 +19,8 @@ import (
 // returns to the earlier record or to the time of a node that has missed the reset. The time follows after that commit.
 func (l *leader) resetTime(ctx context.Context, request *controlpb.ResetTimeRequest) (*controlpb.ResetTimeResponse, error) {
 	source := l.timeSource
-	source.resetMutex.Lock()
-	defer source.resetMutex.Unlock()
+	source.resetToken <- struct{}{}
+	defer func() { <-source.resetToken }()
 	for {
 		m := l.getMap()
 		if request.RequesterKeyId != "" && !m.IsKeyActive(request.RequesterKeyId) {
@@ -69,7 +69,7 @@ func (s *timeSource) planReset(m *cluster.Map) (*clusterpb.Header, *controlpb.Re
 	return header, response, nil
 }
 
-// followReset sets the time to the one that the clock history of header implies. The caller holds both mutexes.
+// followReset sets the time to the one that the clock history of header implies. The caller holds resetToken and the mutex.
 func (s *timeSource) followReset(header *clusterpb.Header) {
 	elapsedMs, _ := s.steps.compareTime(header.ClockHistory, s.ReadNs())
 	timeNs := int64(cluster.Duration(elapsedMs + header.ClockHistory.GetOffsetMs()))
