@@ -74,4 +74,5 @@ Three or five of its nine nodes were then paused repeatedly for up to 2.5 s, at 
 
 `TestClosedDatesIdentifyObjectsThroughStallsSplitsAndPartitions` checks the promise on the headers of a random history. `TestReadDuringAStalledPutReturnsNoDateThatThePutShares` and
 `TestReadRaisesADelayedPutAtALeaderWithoutClusterTime` cover both orders in the log, and `TestReadsOfAnOftenOverwrittenKeyAreBoundedBetweenDistantSites` the loop.
+With 200 ms between sites, the bound of that test detected the previous loop in one run of five, and in none with more writes. With 400 ms it did in six of six, with reads of 7 to 10 s.
 nginx replaces `Date` by default: `TestNginxForwardsTheDateOfTheGateway` fails without `proxy_pass_header Date`.

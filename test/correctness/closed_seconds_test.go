@@ -155,15 +155,20 @@ func TestHotKeyRepeatsNoClosedDateWhenTheTimeReachesTheFloor(t *testing.T) {
 func TestReadsOfAnOftenOverwrittenKeyAreBoundedBetweenDistantSites(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const siteRTT = 200 * time.Millisecond
+		const siteRTT = 400 * time.Millisecond
 		h := &dateHistory{fixture: &fixture{testcluster.New(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, SiteRTT: siteRTT, Log: io.Discard}), t}}
 		h.putRow(0, "key", time.Now(), time.Minute)
 		for _, gatewayIndex := range h.ListNodes() {
 			h.readDate(gatewayIndex, "key") // The gateway learns the route.
 		}
 		deadline := time.Now().Add(10 * time.Second)
+		// The writes do not wait for each other. Those of the other key raise the time floor.
+		for _, key := range []string{"key", "other"} {
+			h.startClient(deadline, 200*time.Millisecond, func() {
+				h.clients.Go(func() { h.putRow(rand.N(len(h.ListNodes())), key, time.Now(), time.Minute) })
+			})
+		}
 		for _, gatewayIndex := range h.ListNodes() {
-			h.startClient(deadline, 100*time.Millisecond, func() { h.putRow(gatewayIndex, "key", time.Now(), time.Minute) })
 			h.startClient(deadline.Add(3*time.Second), 100*time.Millisecond, func() {
 				startTime := time.Now()
 				if status := h.readDate(gatewayIndex, "key"); status != http.StatusOK || time.Since(startTime) > 10*siteRTT {
