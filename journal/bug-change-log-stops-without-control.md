@@ -23,4 +23,4 @@ The others give it none meanwhile. If no store reaches control, nothing changes.
 
 ## Cost
 
-One transfer of leadership per range. If a whole cell lacks control, its log still stops, and [the status shows that](bug-status-understates-recovery-lag.md).
+One transfer of leadership per range. If a whole cell lacks a running control group, that group seals its [spares](spare-log-extents.md) too. Its log then stops, and [the status shows that](bug-status-understates-recovery-lag.md).

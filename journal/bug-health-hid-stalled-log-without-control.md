@@ -14,9 +14,9 @@ Only control allocates extents, and the writer of the log holds no spare one. He
 
 ## Fix
 
-Partial: health shows the finding without control. The log still stops.
+Health shows the finding without control. From 0.5.0, the log also [continues in spare extents](spare-log-extents.md).
 
-An attempt gave every index store with a replica one empty extent, renewed it like an open one, and opened it only while control was unreachable.
+An attempt for 0.4.0 gave every index store with a replica one empty extent, renewed it like an open one, and opened it only while control was unreachable.
 With it, the test of a change of leader passed. On real processes, a site failure lost 12 of 2,160 PUTs and a restart of the leader 20 of 1,961, all within the bound. It was withdrawn:
 
 - `TestRecoveryOfARangeThatHasJustMoved` failed in 32 of 32 runs, and in none of 20 without it: `recover` refused the single survivor of control, which had entries that the log lacked. They are probably the allocations of the new cell's spares.
@@ -27,7 +27,7 @@ Another 190 of the 241 tests of `test/correctness` passed with it. The others, t
 
 ## Test
 
-`TestStalledLogIsAFindingWithoutControl`. `TestLogContinuesAfterAChangeOfLeaderWithoutControl` is expected to fail.
+`TestStalledLogIsAFindingWithoutControl`.
 
 ## Cost
 

@@ -159,7 +159,7 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	var query cluster.ExtentQuery
 	for group, class := range current.IterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		hasData := cluster.IsSealedData(class) || class.State == clusterpb.Extent_OPEN
+		hasData := cluster.IsSealedData(class) || cluster.IsOpenForData(class)
 		isLost := class.State == clusterpb.Extent_SEALED && class.Unrecoverable
 		if isLost || hasData && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)

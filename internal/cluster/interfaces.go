@@ -50,6 +50,8 @@ type AllocationRequest struct {
 	Kind          ExtentKind
 	// OldestDataMs, unless zero, bounds the extents' ErasedBeforeMs.
 	OldestDataMs int64
+	// IsSpare sets Extent.IsSpare in recovery extents. It needs release.SpareLogExtents.
+	IsSpare bool
 }
 
 // ExtentFilter selects extent rows.

@@ -129,13 +129,13 @@ func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
 }
 
 // DescribeStoredSlots returns the geometry of the extents of class, and the slots in which they are
-// believed to be complete. Open extents count as fully written in the three-site geometry. Empty and
+// believed to be complete. Open extents count as fully written in the three-site geometry. Empty, spare and
 // quarantined extents have no slots.
 func DescribeStoredSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) (erasure.Geometry, erasure.SlotSet) {
 	geometry := erasure.DefaultGeometry(len(group.DriveIds))
 	if IsSealedData(class) {
 		geometry = erasure.Geometry(class.Geometry)
-	} else if class.State != clusterpb.Extent_OPEN {
+	} else if !IsOpenForData(class) {
 		return geometry, erasure.SlotSet{}
 	}
 	return geometry, geometry.Slots().Subtract(class.MissingSlots())

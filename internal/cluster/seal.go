@@ -34,6 +34,7 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	row.CopiedMoveId = 0
 	row.IsCopySalvaged = false
 	row.ReservedBytes = 0
+	row.IsSpare = false
 	row.BlockCount = s.BlockCount
 	row.Geometry = 0
 	if s.BlockCount > 0 {

@@ -104,7 +104,7 @@ func (l GroupLayout) computeGroupMargin(summary *clusterpb.GroupSummary) int {
 		missing := class.MissingSlots()
 		if cluster.IsSealedData(class) && !class.Unrecoverable {
 			margin = min(margin, l.ComputeExtentMargin(erasure.Geometry(class.Geometry), missing))
-		} else if class.State == clusterpb.Extent_OPEN {
+		} else if cluster.IsOpenForData(class) {
 			margin = min(margin, l.ComputeExtentMargin(defaultGeometry, missing))
 		}
 	}
@@ -126,7 +126,7 @@ func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available
 		return l.ComputeMargin(erasure.Geometry(class.Geometry), available)
 	}
 	margin := erasure.MaxWidth
-	if class.State == clusterpb.Extent_OPEN {
+	if cluster.IsOpenForData(class) {
 		for _, geometry := range erasure.GroupGeometries(l.width) {
 			margin = min(margin, l.countToleratedFailures(computeWorstStripeMargin(geometry, available), available.Intersect(geometry.Slots())))
 		}

@@ -34,6 +34,8 @@ const Baseline = Release040
 
 // CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
 const CommandChecksums = Release050
+// SpareLogExtents adds the spare extents in which the change log continues while control is unavailable.
+const SpareLogExtents = Release050
 
 // ReclaimedSlots adds the flag of a drive whose rebuilds need the space of its former slots.
 const ReclaimedSlots = Release050

@@ -42,6 +42,8 @@ type ChangeObserver interface {
 	HandleMarker(ctx context.Context, payload []byte, view *View)
 	// CanArchive reports whether the observer can continue to archive the changes of the groups that the store leads.
 	CanArchive() bool
+	// HasLogExtent reports whether it can archive them for the present even if CanArchive is false.
+	HasLogExtent() bool
 	// BufferCapacity returns the bytes of changes that the observer can keep until they are archived.
 	BufferCapacity() int
 	// WaitForBufferSpace returns nil once the observer can keep more changes, or waiting would not help.
@@ -72,6 +74,7 @@ func (nullObserver) ExportState(uint64) iter.Seq[[]byte]                        
 func (nullObserver) ImportState(*Host, *Descriptor, uint64, [][]byte) error      { return nil }
 func (nullObserver) HandleMarker(context.Context, []byte, *View)                 {}
 func (nullObserver) CanArchive() bool                                            { return true }
+func (nullObserver) HasLogExtent() bool                                          { return true }
 func (nullObserver) BufferCapacity() int                                         { return 0 }
 func (nullObserver) WaitForBufferSpace(context.Context) error                    { return nil }
 func (nullObserver) DrainRecords(context.Context, *Host) error                   { return nil }

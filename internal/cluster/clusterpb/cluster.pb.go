@@ -2783,6 +2783,9 @@ type Extent struct {
 	DamageReports []*DamageReport `protobuf:"bytes,24,rep,name=damage_reports,json=damageReports,proto3" json:"damage_reports,omitempty"`
 	// The object bytes that the repacker will write, until the first seal.
 	ReservedBytes uint64 `protobuf:"varint,25,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// The writer appends to this open recovery extent only while it cannot allocate another. The first seal clears the flag.
+	// It needs release.SpareLogExtents.
+	IsSpare bool `protobuf:"varint,26,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	// The missing slots whose rebuild has ended, because they lack only lost stripes. It needs release.SalvagedShards.
 	SalvagedShards []*SalvagedShard `protobuf:"bytes,28,rep,name=salvaged_shards,json=salvagedShards,proto3" json:"salvaged_shards,omitempty"`
 	// The copy of copied_move_id lacks a lost stripe, so its slot stays missing. It needs release.SalvagedShards.
@@ -3003,6 +3006,13 @@ func (x *Extent) GetReservedBytes() uint64 {
 	return 0
 }
 
+func (x *Extent) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
+	}
+	return false
+}
+
 func (x *Extent) GetSalvagedShards() []*SalvagedShard {
 	if x != nil {
 		return x.SalvagedShards
@@ -3214,6 +3224,7 @@ type ExtentClass struct {
 	Unrecoverable      bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
 	IsRecovery         bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
 	HasProvisionalSeal bool                   `protobuf:"varint,12,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
+	IsSpare            bool                   `protobuf:"varint,14,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	RepackReason       RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	ExtentCount        uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
 	BlockCount         uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
@@ -3320,6 +3331,13 @@ func (x *ExtentClass) GetIsRecovery() bool {
 func (x *ExtentClass) GetHasProvisionalSeal() bool {
 	if x != nil {
 		return x.HasProvisionalSeal
+	}
+	return false
+}
+
+func (x *ExtentClass) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
 	}
 	return false
 }
@@ -3982,7 +4000,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xb8\t\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xd3\t\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -4013,7 +4031,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
 	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\x12E\n" +
 	"\x0edamage_reports\x18\x18 \x03(\v2\x1e.tristore.cluster.DamageReportR\rdamageReports\x12%\n" +
-	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\x12H\n" +
+	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\x12\x19\n" +
+	"\bis_spare\x18\x1a \x01(\bR\aisSpare\x12H\n" +
 	"\x0fsalvaged_shards\x18\x1c \x03(\v2\x1f.tristore.cluster.SalvagedShardR\x0esalvagedShards\x12(\n" +
 	"\x10is_copy_salvaged\x18\x1d \x01(\bR\x0eisCopySalvaged\".\n" +
 	"\x05State\x12\b\n" +
@@ -4033,7 +4052,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xae\x05\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xc9\x05\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -4046,7 +4065,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12\x1f\n" +
 	"\vis_recovery\x18\x14 \x01(\bR\n" +
 	"isRecovery\x120\n" +
-	"\x14has_provisional_seal\x18\f \x01(\bR\x12hasProvisionalSeal\x12C\n" +
+	"\x14has_provisional_seal\x18\f \x01(\bR\x12hasProvisionalSeal\x12\x19\n" +
+	"\bis_spare\x18\x0e \x01(\bR\aisSpare\x12C\n" +
 	"\rrepack_reason\x18\v \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +

@@ -721,6 +721,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.HasProvisionalSeal = m.HasProvisionalSeal
 	r.UntrustedSlotsLow = m.UntrustedSlotsLow
 	r.ReservedBytes = m.ReservedBytes
+	r.IsSpare = m.IsSpare
 	r.IsCopySalvaged = m.IsCopySalvaged
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -833,6 +834,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.Unrecoverable = m.Unrecoverable
 	r.IsRecovery = m.IsRecovery
 	r.HasProvisionalSeal = m.HasProvisionalSeal
+	r.IsSpare = m.IsSpare
 	r.RepackReason = m.RepackReason
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
@@ -2222,6 +2224,9 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.ReservedBytes != that.ReservedBytes {
 		return false
 	}
+	if this.IsSpare != that.IsSpare {
+		return false
+	}
 	if len(this.SalvagedShards) != len(that.SalvagedShards) {
 		return false
 	}
@@ -2393,6 +2398,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 		return false
 	}
 	if this.ReservedBytes != that.ReservedBytes {
+		return false
+	}
+	if this.IsSpare != that.IsSpare {
 		return false
 	}
 	if this.SalvagedSlotsLow != that.SalvagedSlotsLow {
@@ -4754,6 +4762,18 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.IsSpare {
+		i--
+		if m.IsSpare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ReservedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
 		i--
@@ -5144,6 +5164,16 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.IsSpare {
+		i--
+		if m.IsSpare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReservedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
@@ -6466,6 +6496,9 @@ func (m *Extent) SizeVT() (n int) {
 	if m.ReservedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
 	}
+	if m.IsSpare {
+		n += 3
+	}
 	if len(m.SalvagedShards) > 0 {
 		for _, e := range m.SalvagedShards {
 			l = e.SizeVT()
@@ -6586,6 +6619,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.ReservedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
+	}
+	if m.IsSpare {
+		n += 2
 	}
 	if m.SalvagedSlotsLow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SalvagedSlotsLow))
@@ -12982,6 +13018,26 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpare = bool(v != 0)
 		case 28:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedShards", wireType)
@@ -13727,6 +13783,26 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpare = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSlotsLow", wireType)

@@ -45,7 +45,7 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 		WriterId: request.WriterID, Count: uint32(request.Count), UseReserve: request.UseReserve,
 		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
 		RepackWidth: uint32(request.RepackWidth), NeedsHeadroom: request.NeedsHeadroom, OutputBytes: request.OutputBytes,
-		Kind: uint32(request.Kind), OldestDataMs: request.OldestDataMs,
+		Kind: uint32(request.Kind), OldestDataMs: request.OldestDataMs, IsSpare: request.IsSpare,
 	}}})
 	return result.GetExtents(), err
 }

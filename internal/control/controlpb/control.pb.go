@@ -563,6 +563,7 @@ type Allocation struct {
 	OutputBytes       uint64                 `protobuf:"varint,9,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	Kind              uint32                 `protobuf:"varint,20,opt,name=kind,proto3" json:"kind,omitempty"`
 	OldestDataMs      int64                  `protobuf:"varint,22,opt,name=oldest_data_ms,json=oldestDataMs,proto3" json:"oldest_data_ms,omitempty"`
+	IsSpare           bool                   `protobuf:"varint,23,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -672,6 +673,13 @@ func (x *Allocation) GetOldestDataMs() int64 {
 		return x.OldestDataMs
 	}
 	return 0
+}
+
+func (x *Allocation) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
+	}
+	return false
 }
 
 type Renewal struct {
@@ -2048,7 +2056,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10requester_key_id\x18\x02 \x01(\tR\x0erequesterKeyId\"V\n" +
 	"\x11ResetTimeResponse\x12(\n" +
 	"\x10previous_time_ms\x18\x01 \x01(\x03R\x0epreviousTimeMs\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x80\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9b\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -2062,7 +2070,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\x12!\n" +
 	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\x12\x12\n" +
 	"\x04kind\x18\x14 \x01(\rR\x04kind\x12$\n" +
-	"\x0eoldest_data_ms\x18\x16 \x01(\x03R\foldestDataMs\"E\n" +
+	"\x0eoldest_data_ms\x18\x16 \x01(\x03R\foldestDataMs\x12\x19\n" +
+	"\bis_spare\x18\x17 \x01(\bR\aisSpare\"E\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +

@@ -200,6 +200,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.OutputBytes = m.OutputBytes
 	r.Kind = m.Kind
 	r.OldestDataMs = m.OldestDataMs
+	r.IsSpare = m.IsSpare
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1049,6 +1050,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		return false
 	}
 	if this.OldestDataMs != that.OldestDataMs {
+		return false
+	}
+	if this.IsSpare != that.IsSpare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2162,6 +2166,18 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSpare {
+		i--
+		if m.IsSpare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.OldestDataMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDataMs))
@@ -3763,6 +3779,9 @@ func (m *Allocation) SizeVT() (n int) {
 	}
 	if m.OldestDataMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestDataMs))
+	}
+	if m.IsSpare {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5425,6 +5444,26 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,7 +96,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
 		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary)*drive.BlockSize) * 100 / float64(getSizePercent(group))}
-		online, openExtentCount := cluster.SelectSlots(group, o.Map.IsDriveOnline), countOpenExtents(summary)
+		online, openExtentCount := cluster.SelectSlots(group, o.Map.IsDriveOnline), countOpenExtents(summary)-countSpareExtents(summary)
 		for slot, driveID := range group.DriveIds {
 			if loads[driveID] == nil {
 				loads[driveID] = &driveLoad{}
@@ -142,6 +142,17 @@ func countOpenExtents(summary *clusterpb.GroupSummary) int {
 	count := 0
 	for _, class := range summary.GetClasses() {
 		if class.State == clusterpb.Extent_OPEN && !class.HasProvisionalSeal {
+			count += int(class.ExtentCount)
+		}
+	}
+	return count
+}
+
+// countSpareExtents counts those of the open extents that cause no load.
+func countSpareExtents(summary *clusterpb.GroupSummary) int {
+	count := 0
+	for _, class := range summary.GetClasses() {
+		if class.IsSpare {
 			count += int(class.ExtentCount)
 		}
 	}

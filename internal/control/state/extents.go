@@ -39,6 +39,7 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 			Epoch:           m.workingMap.Header.Epoch,
 			GroupGeneration: group.Generation,
 			WriterId:        allocation.WriterId,
+			IsSpare:         allocation.IsSpare && kind != cluster.ObjectExtent,
 		}
 		if m.workingMap.HasErasurePeriod() && m.workingMap.StoredVersion() >= release.Release030 {
 			row.ErasedBeforeMs = min(nowMs, cmp.Or(allocation.OldestDataMs, nowMs))

@@ -7,6 +7,8 @@
 //  1. Append returns only after every stripe of the message satisfies the durability rule.
 //  2. A stripe is sent only after the previous one of its extent satisfies that rule. Only the last stripe of an
 //     extent can therefore be incomplete, and a reader needs no seal to find the end.
+//  3. A block is only ever written with one content. A writer that continues an extent after a failed append first
+//     repeats that stripe and completes its message.
 package archive
 
 import (
@@ -14,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -53,8 +56,9 @@ type Location struct {
 	Block    uint32
 }
 
-// Writer appends messages to extents of one kind. It allocates an extent only when it has a message. It is not
-// safe for concurrent use. The extents of a Writer that is dropped are sealed by recovery once the process ends.
+// Writer appends messages to extents of one kind. Apart from spares, it allocates an extent only when it has a message.
+// It is not safe for concurrent use, except where a method says so.
+// The extents of a Writer that is dropped are sealed by recovery once the process ends.
 type Writer struct {
 	// MayUseReserve admits full drives while no placement group is writable without them.
 	MayUseReserve bool
@@ -67,6 +71,9 @@ type Writer struct {
 	retired         []*openExtent
 	preferredGroups []uint32
 	oldestDataMs    int64
+
+	spares            sparePool
+	hasWritableExtent atomic.Bool
 }
 
 type openExtent struct {
@@ -79,6 +86,17 @@ type openExtent struct {
 	unavailable, missing erasure.SlotSet
 	blockCount           uint32
 	usesReserve          bool
+	// unwritten holds the fragments of the last message that do not satisfy the durability rule yet.
+	unwritten []fragment
+	// isFinal forbids further appends: the extent is fenced, or control may have recorded its seal.
+	isFinal bool
+}
+
+// fragment is the record of one stripe. It keeps its checksums, whose seed is random, so that every attempt writes the same bytes.
+type fragment struct {
+	owner     format.Owner
+	data      []byte
+	checksums format.Checksums
 }
 
 // NewWriter returns a Writer of extents of kind.
@@ -98,36 +116,48 @@ func (w *Writer) SetOldestDataTime(timeMs int64) {
 
 // Append compresses and stores message. After an error it may have been stored, and otherwise more than once.
 func (w *Writer) Append(ctx context.Context, label string, message []byte) (location Location, err error) {
-	fragments := slices.Collect(slices.Chunk(s2.Encode(nil, message), format.MaxRecordSize))
+	defer w.assessExtents()
+	chunks := slices.Collect(slices.Chunk(s2.Encode(nil, message), format.MaxRecordSize))
 	for range maxAppendAttempts {
 		if w.current == nil {
 			if err := w.openExtent(ctx); err != nil {
 				return Location{}, err
 			}
 		}
-		location = Location{ExtentID: w.current.row.Id, Block: w.current.blockCount}
-		err = w.appendFragments(ctx, label, fragments)
-		if err == nil {
+		if location, err = w.appendChunks(ctx, label, chunks); err == nil {
 			return location, nil
 		}
+		w.current.isFinal = errors.Is(err, drive.ErrFenced)
 		w.retireExtent()
 	}
 	return Location{}, err
 }
 
-func (w *Writer) appendFragments(ctx context.Context, label string, fragments [][]byte) error {
-	for index, fragment := range fragments {
-		record := format.Record{
-			Owner:     format.Owner{Key: label, VersionID: uint64(index)<<32 | uint64(len(fragments))},
-			Data:      buffer.Get(len(fragment)),
-			Checksums: format.ComputeChecksums(fragment),
-		}
-		copy(record.Data.Bytes, fragment)
+func (w *Writer) appendChunks(ctx context.Context, label string, chunks [][]byte) (Location, error) {
+	e := w.current
+	if err := w.appendUnwritten(ctx); err != nil {
+		return Location{}, err
+	}
+	location := Location{ExtentID: e.row.Id, Block: e.blockCount}
+	for index, chunk := range chunks {
+		owner := format.Owner{Key: label, VersionID: uint64(index)<<32 | uint64(len(chunks))}
+		e.unwritten = append(e.unwritten, fragment{owner, chunk, format.ComputeChecksums(chunk)})
+	}
+	return location, w.appendUnwritten(ctx)
+}
+
+func (w *Writer) appendUnwritten(ctx context.Context) error {
+	e := w.current
+	for len(e.unwritten) > 0 {
+		next := e.unwritten[0]
+		record := format.Record{Owner: next.owner, Data: buffer.Get(len(next.data)), Checksums: next.checksums}
+		copy(record.Data.Bytes, next.data)
 		err := w.appendStripe(ctx, record)
 		record.Data.Release()
 		if err != nil {
 			return err
 		}
+		e.unwritten = slices.Delete(e.unwritten, 0, 1)
 	}
 	return nil
 }
@@ -146,35 +176,50 @@ func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
 	return nil
 }
 
-// selectGeometry returns the preferred geometry that group can take now, or zero, and its unavailable slots.
-// With usesReserve, a drive counts as full only after it has refused an append.
-func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group, usesReserve bool) (erasure.Geometry, erasure.SlotSet) {
+// selectGeometry returns the preferred geometry that group can take now without the slots in silent, or zero, and its
+// unavailable slots. With usesReserve, a drive counts as full only after it has refused an append.
+func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group, usesReserve bool, silent erasure.SlotSet) (erasure.Geometry, erasure.SlotSet) {
 	width := len(group.DriveIds)
 	unavailable, full := w.health.AssessGroup(clusterMap, group.DriveIds)
 	if usesReserve {
 		unavailable, full = w.health.AssessSlots(clusterMap, group.DriveIds, erasure.AllSlots(width))
 	}
+	unavailable = unavailable.Union(silent)
 	geometry, _ := extent.SelectGeometryForSlots(clusterMap, width, unavailable, full)
 	return geometry, unavailable
 }
 
+// listUnwritableGroups returns the groups of clusterMap that can take no new extent.
+func (w *Writer) listUnwritableGroups(clusterMap *cluster.Map, usesReserve bool) (groupIDs []uint32) {
+	for _, group := range clusterMap.Groups {
+		if geometry, _ := w.selectGeometry(clusterMap, group, usesReserve, erasure.SlotSet{}); geometry == 0 || cluster.IsWideGroup(group) {
+			groupIDs = append(groupIDs, group.Id)
+		}
+	}
+	return groupIDs
+}
+
+// openExtent sets w.current. It uses an earlier allocation only if control does not answer.
 func (w *Writer) openExtent(ctx context.Context) error {
+	isConnected := w.config.IsControlConnected()
+	if !isConnected && w.openWithoutControl(ctx) {
+		return nil
+	}
 	err := w.allocateExtent(ctx, false)
 	if w.MayUseReserve && errors.Is(err, cluster.ErrNoWritableGroup) {
-		return w.allocateExtent(ctx, true)
+		err = w.allocateExtent(ctx, true)
+	}
+	if err != nil && isConnected && !w.config.IsControlConnected() && w.openWithoutControl(ctx) {
+		return nil
 	}
 	return err
 }
 
 func (w *Writer) allocateExtent(ctx context.Context, usesReserve bool) error {
-	request := cluster.AllocationRequest{
-		WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups, OldestDataMs: w.oldestDataMs, UseReserve: usesReserve,
-	}
 	clusterMap := w.config.Source.Map()
-	for _, group := range clusterMap.Groups {
-		if geometry, _ := w.selectGeometry(clusterMap, group, usesReserve); geometry == 0 || cluster.IsWideGroup(group) {
-			request.AvoidedGroups = append(request.AvoidedGroups, group.Id)
-		}
+	request := cluster.AllocationRequest{
+		WriterID: w.config.WriterID, Count: 1, Kind: w.kind, OldestDataMs: w.oldestDataMs, UseReserve: usesReserve,
+		PreferredGroups: w.preferredGroups, AvoidedGroups: w.listUnwritableGroups(clusterMap, usesReserve),
 	}
 	if len(request.AvoidedGroups) == len(clusterMap.Groups) {
 		return cluster.ErrNoWritableGroup
@@ -185,11 +230,16 @@ func (w *Writer) allocateExtent(ctx context.Context, usesReserve bool) error {
 	if err != nil {
 		return fmt.Errorf("allocate a recovery extent: %w", err)
 	}
+	return w.startExtent(rows[0], usesReserve, erasure.SlotSet{})
+}
+
+// startExtent makes the unwritten extent of row the current one, or retires it. It omits the slots in silent.
+func (w *Writer) startExtent(row *clusterpb.Extent, usesReserve bool, silent erasure.SlotSet) (err error) {
 	// If a slot was replaced since the allocation, the group's fence rejects the appends.
-	clusterMap = w.config.Source.Map()
-	group := clusterMap.Groups[cluster.ExtentGroupID(rows[0].Id)]
-	e := &openExtent{row: rows[0], openTime: time.Now(), usesReserve: usesReserve}
-	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group, usesReserve)
+	clusterMap := w.config.Source.Map()
+	group := clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
+	e := &openExtent{row: row, openTime: time.Now(), usesReserve: usesReserve}
+	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group, usesReserve, silent)
 	e.missing = e.geometry.Slots().Intersect(e.unavailable)
 	e.appender = extent.Appender{
 		Drives: w.config.Drives, Health: w.health, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
@@ -198,12 +248,13 @@ func (w *Writer) allocateExtent(ctx context.Context, usesReserve bool) error {
 	}
 	w.current = e
 	if e.geometry == 0 {
-		w.retireExtent()
-		return fmt.Errorf("%w: slots %v of group %d are unavailable", extent.ErrUnavailable, e.unavailable, group.Id)
+		err = fmt.Errorf("%w: slots %v of group %d are unavailable", extent.ErrUnavailable, e.unavailable, group.Id)
+	} else {
+		w.preferredGroups = []uint32{group.Id}
+		e.encoder, err = erasure.NewEncoder(e.geometry)
 	}
-	w.preferredGroups = []uint32{group.Id}
-	e.encoder, err = erasure.NewEncoder(e.geometry)
 	if err != nil {
+		e.isFinal = true
 		w.retireExtent()
 	}
 	return err
@@ -214,14 +265,14 @@ func (w *Writer) retireExtent() {
 	w.current = nil
 }
 
-// isSealDue reports whether the current extent is old or full, needs repair, or has lost or regained a drive.
+// isSealDue reports whether the current extent is a spare, old or full, needs repair, or has lost or regained a drive.
 func (w *Writer) isSealDue(maxAge time.Duration) bool {
 	e := w.current
 	clusterMap := w.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(e.row.Id)]
-	geometry, unavailable := w.selectGeometry(clusterMap, group, e.usesReserve)
+	geometry, unavailable := w.selectGeometry(clusterMap, group, e.usesReserve, erasure.SlotSet{})
 	payloadBytes := uint64(e.blockCount) * uint64(e.geometry.DataShards()) * drive.BlockSize
-	return time.Since(e.openTime) >= maxAge || e.usesReserve && !w.MayUseReserve ||
+	return e.row.IsSpare || time.Since(e.openTime) >= maxAge || e.usesReserve && !w.MayUseReserve ||
 		w.config.IsErasureDue != nil && w.config.IsErasureDue(e.row) ||
 		payloadBytes >= clusterMap.Settings().ExtentMaxBytes ||
 		group.Generation != e.row.GroupGeneration ||
@@ -231,6 +282,7 @@ func (w *Writer) isSealDue(maxAge time.Duration) bool {
 // SealDueExtents seals the extents that should take no more appends. Call it every few seconds. While control is
 // unreachable, the current extent stays in use, because no other one could be allocated.
 func (w *Writer) SealDueExtents(ctx context.Context, maxAge time.Duration) error {
+	defer w.assessExtents()
 	if !w.config.IsControlConnected() {
 		return nil
 	}
@@ -239,6 +291,7 @@ func (w *Writer) SealDueExtents(ctx context.Context, maxAge time.Duration) error
 	}
 	for len(w.retired) > 0 {
 		e := w.retired[0]
+		e.isFinal = true
 		shape := cluster.Seal{ExtentID: e.row.Id, Geometry: uint32(e.geometry), BlockCount: e.blockCount, MissingSlots: e.missing}
 		// The drives release their preallocated space unaided.
 		if _, err := seal.RecordSeal(ctx, w.config.Dependencies, shape, nil); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {

@@ -2664,6 +2664,7 @@ type StoreLoad struct {
 	SizeBytes          uint64             `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`                            // Only from GetLoad.
 	SpaceLow           bool               `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
 	CannotArchive      bool               `protobuf:"varint,8,opt,name=cannot_archive,json=cannotArchive,proto3" json:"cannot_archive,omitempty"` // The store does not reach control. It needs cluster version 5.
+	HasLogExtent       bool               `protobuf:"varint,9,opt,name=has_log_extent,json=hasLogExtent,proto3" json:"has_log_extent,omitempty"`  // Its change log has an open or a spare extent, and so needs no allocation.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2736,6 +2737,13 @@ func (x *StoreLoad) GetSpaceLow() bool {
 func (x *StoreLoad) GetCannotArchive() bool {
 	if x != nil {
 		return x.CannotArchive
+	}
+	return false
+}
+
+func (x *StoreLoad) GetHasLogExtent() bool {
+	if x != nil {
+		return x.HasLogExtent
 	}
 	return false
 }
@@ -3013,7 +3021,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04SIZE\x10\x02\x12\f\n" +
 	"\bPRESPLIT\x10\x03\"E\n" +
 	"\fSplitHistory\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xd5\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xfb\x02\n" +
 	"\tStoreLoad\x12U\n" +
 	"\x10led_load_by_cell\x18\x05 \x03(\v2,.tristore.index.StoreLoad.LedLoadByCellEntryR\rledLoadByCell\x12\x1b\n" +
 	"\tcell_load\x18\x06 \x01(\x01R\bcellLoad\x12/\n" +
@@ -3021,7 +3029,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x12%\n" +
-	"\x0ecannot_archive\x18\b \x01(\bR\rcannotArchive\x1a@\n" +
+	"\x0ecannot_archive\x18\b \x01(\bR\rcannotArchive\x12$\n" +
+	"\x0ehas_log_extent\x18\t \x01(\bR\fhasLogExtent\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x83\x03\n" +

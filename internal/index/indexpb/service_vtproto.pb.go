@@ -827,6 +827,7 @@ func (m *StoreLoad) CloneVT() *StoreLoad {
 	r.SizeBytes = m.SizeBytes
 	r.SpaceLow = m.SpaceLow
 	r.CannotArchive = m.CannotArchive
+	r.HasLogExtent = m.HasLogExtent
 	if rhs := m.LedLoadByCell; rhs != nil {
 		tmpContainer := make(map[uint32]float64, len(rhs))
 		for k, v := range rhs {
@@ -2087,6 +2088,9 @@ func (this *StoreLoad) EqualVT(that *StoreLoad) bool {
 		return false
 	}
 	if this.CannotArchive != that.CannotArchive {
+		return false
+	}
+	if this.HasLogExtent != that.HasLogExtent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4292,6 +4296,16 @@ func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLogExtent {
+		i--
+		if m.HasLogExtent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CannotArchive {
 		i--
 		if m.CannotArchive {
@@ -5216,6 +5230,9 @@ func (m *StoreLoad) SizeVT() (n int) {
 		n += 2
 	}
 	if m.CannotArchive {
+		n += 2
+	}
+	if m.HasLogExtent {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10703,6 +10720,26 @@ func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CannotArchive = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLogExtent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLogExtent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,12 +14,33 @@ func (s *Server) cannotArchive() bool {
 	return s.config.Observer != nil && !s.config.Observer.CanArchive()
 }
 
-// handOffUnarchivableRanges runs at every tick. A store that cannot archive gives its ranges to voters that can.
+// archivingRank orders the stores by how long their change logs can continue.
+type archivingRank int
+
+const (
+	rankWithoutExtent archivingRank = iota
+	// rankWithExtent is below rankWithControl, because a running control group seals the extents of a node that it does not hear.
+	rankWithExtent
+	rankWithControl
+)
+
+func rankArchiving(load *indexpb.StoreLoad) archivingRank {
+	switch {
+	case !load.GetCannotArchive():
+		return rankWithControl
+	case load.HasLogExtent:
+		return rankWithExtent
+	default:
+		return rankWithoutExtent
+	}
+}
+
+// handOffUnarchivableRanges runs at every tick. A store that does not reach control gives its ranges to voters of a higher rank.
 func (s *Server) handOffUnarchivableRanges() {
 	var transfers []leaderTransfer
-	if s.load.Load().CannotArchive {
+	if ownRank := rankArchiving(s.load.Load()); ownRank < rankWithControl {
 		loads := s.listLoads()
-		maps.DeleteFunc(loads, func(_ uint32, load *indexpb.StoreLoad) bool { return load.CannotArchive })
+		maps.DeleteFunc(loads, func(_ uint32, load *indexpb.StoreLoad) bool { return rankArchiving(load) <= ownRank })
 		for _, status := range s.host.ListReplicas() {
 			if !status.IsLeader {
 				continue

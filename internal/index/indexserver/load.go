@@ -134,7 +134,7 @@ func (s *Server) listLoads() map[uint32]*indexpb.StoreLoad {
 	loads := map[uint32]*indexpb.StoreLoad{s.config.Transport.NodeID(): s.load.Load()}
 	for _, peer := range s.host.ListPeers() {
 		if load := new(indexpb.StoreLoad); peer.IsLive && load.UnmarshalVT(peer.Payload) == nil {
-			load.DeclinesLeadership = peer.DeclinesLeadership || peer.HasJustReturned || load.CannotArchive && !s.load.Load().GetCannotArchive()
+			load.DeclinesLeadership = peer.DeclinesLeadership || peer.HasJustReturned || rankArchiving(load) < rankArchiving(s.load.Load())
 			loads[peer.NodeID] = load
 		}
 	}

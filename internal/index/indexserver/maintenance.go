@@ -134,6 +134,7 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 
 func (s *Server) publishLoad(loadByCell map[uint32]float64) {
 	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SpaceLow: s.host.IsSpaceLow(), CannotArchive: s.cannotArchive()}
+	load.HasLogExtent = load.CannotArchive && s.config.Observer.HasLogExtent()
 	s.load.Store(load)
 	if payload, err := load.MarshalVT(); err == nil {
 		s.host.SetLivenessPayload(payload)

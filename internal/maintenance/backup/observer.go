@@ -80,6 +80,9 @@ func (s *Service) IsOmitted(key []byte) bool { return s.config.Schema.isOmitted(
 // CanArchive implements replication.ChangeObserver. Control seals the extents of a node that it does not hear.
 func (s *Service) CanArchive() bool { return s.config.IsControlConnected() }
 
+// HasLogExtent implements replication.ChangeObserver.
+func (s *Service) HasLogExtent() bool { return s.logWriter.HasWritableExtent() }
+
 // DrainRecords implements replication.ChangeObserver.
 func (s *Service) DrainRecords(ctx context.Context, host *replication.Host) error {
 	rows, err := host.ReadObserverRows()

@@ -132,6 +132,11 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 	jobs.Go(func() {
 		s.repeatStep(ctx, "write checkpoints", nil, func() error { return s.writeCheckpoints(ctx, host) })
 	})
+	if s.config.Schema.Store == IndexStore { // Control has no changes while it is unavailable.
+		jobs.Go(func() {
+			s.repeatStep(ctx, "allocate spare log extents", nil, func() error { return s.logWriter.RefillSpares(ctx, s.config.Clock.Now()) })
+		})
+	}
 	if s.config.RequestCheckpoints != nil {
 		r := &retention{config: s.config, host: host, manifests: map[uint64][]*backuppb.Manifest{}}
 		jobs.Go(func() {
@@ -150,7 +155,7 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 func (s *Service) sealAllExtents(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, finalSealTimeout)
 	defer cancel()
-	err := errors.Join(s.logWriter.SealDueExtents(ctx, 0), s.rowWriter.SealDueExtents(ctx, 0), s.manifestWriter.SealDueExtents(ctx, 0))
+	err := errors.Join(s.logWriter.SealDueExtents(ctx, 0), s.rowWriter.SealDueExtents(ctx, 0), s.manifestWriter.SealDueExtents(ctx, 0), s.logWriter.SealSpares(ctx))
 	if err != nil {
 		s.config.Logger.Warn("the recovery extents of a failed store were not sealed", "store", s.config.Schema.Store, "error", err)
 	}
