@@ -331,6 +331,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The index behind 200 gateways](many-gateways.md)
 - [MD5 for the ETag](md5.md)
 - [Recovering the metadata from the data drives](metadata-recovery.md)
+- [The change log continues without control](spare-log-extents.md)
+- [A full cluster records its deletions in tombstones](extent-tombstones.md)
 - [Nine voters, and how they change](nine-voters.md)
 - [Node authority](node-authority.md)
 - [Encryption between nodes](node-encryption.md)

@@ -24,4 +24,4 @@ Such a cluster refuses PUTs, so what the log lacks are mostly deletions. Letting
 
 ## Cost
 
-In that state, a [recovery can restore deleted keys without their data](bug-old-recovery-point-refers-to-deleted-extents.md). Compaction has no space until an extent without live objects is deleted.
+In that state, the recovery point refers to deleted extents, which therefore [leave tombstones](extent-tombstones.md). Compaction has no space until an extent without live objects is deleted.

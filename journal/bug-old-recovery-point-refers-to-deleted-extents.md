@@ -19,7 +19,7 @@ While a heartbeat reports a recovery point older than 10 s, control extends ever
 The first attempt made an exception while a drive was full, because the log stopped at the reserve of clients, and a full cluster would never have freed space.
 Every deletion in a full cluster was therefore unprotected. The log now continues in the reserve, below the limit of compaction, and so do the checkpoints that end a gap.
 Other checkpoints still wait, because they could take the space that compaction needs.
-That second attempt had no exception, and [a full cluster could never free space](bug-change-log-exhausted-the-reserve.md). The exception now applies only to an exhausted reserve, and remains a known issue.
+That second attempt had no exception, and [a full cluster could never free space](bug-change-log-exhausted-the-reserve.md). The exception now applies only to an exhausted reserve, and from 0.5.0 such a deletion [leaves tombstones](extent-tombstones.md).
 
 Control does not know the lag of a node that it does not hear. For that case, and for an accepted loss, `recover` lists the shard files, audits the index against them, prints every key whose data is gone, and exits with 2. The extent table alone
 does not suffice, because its recovered rows can precede the deletion too. Nor do the drives of the group: after an accepted loss from copies that
@@ -28,7 +28,7 @@ predate a drain, the only files are on other drives. Such objects are unreadable
 ## Test
 
 `TestQuarantineLastsUntilTheLogHasTheDeletion` and `TestRecoveryFromBeforeTheQuarantineLeavesNoUnreportedDanglingEntry`. The second removes the shard files itself,
-because the extent would otherwise stay, and also requires the exact list. `TestAcceptedLossFromBeforeADrainKeepsTheMovedFiles` covers the drain. `TestFullClusterWithAReserveWaitsForItsLog` and `TestFullClusterArchivesDeletionsAndFreesTheirSpace` cover full drives. `TestFullClusterKeepsTheExtentsOfItsRecoveryPoint` exhausts the reserve, and is expected to fail.
+because the extent would otherwise stay, and also requires the exact list. `TestAcceptedLossFromBeforeADrainKeepsTheMovedFiles` covers the drain. `TestFullClusterWithAReserveWaitsForItsLog` and `TestFullClusterArchivesDeletionsAndFreesTheirSpace` cover full drives. `TestRecoveryOfAFullClusterLeavesNoDanglingKey` exhausts the reserve.
 
 ## Cost
 

@@ -226,6 +226,12 @@ func printRecoveryWarnings(output io.Writer, report recovery.Report) {
 		fmt.Fprintf(output, "WARNING: the index has objects of a bucket that control lacked (former name: %s). They are in bucket %s of owner %q; copy or delete them.\n",
 			cmp.Or(bucket.FormerName, "unknown"), bucket.Name, bucket.Owner)
 	}
+	if len(report.DeletedKeys) > 0 {
+		fmt.Fprintf(output, "WARNING: %d keys had a version or an upload that was deleted or overwritten after the recovery point, and whose space was freed. It was removed again:\n", len(report.DeletedKeys))
+	}
+	for _, key := range report.DeletedKeys {
+		fmt.Fprintf(output, "  %s %q\n", key.Bucket, key.Key)
+	}
 	if len(report.DanglingKeys) > 0 {
 		fmt.Fprintf(output, "WARNING: %d keys have a version or a part that cannot be read, because its extent was deleted after the recovery point:\n", len(report.DanglingKeys))
 	}

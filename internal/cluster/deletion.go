@@ -28,6 +28,9 @@ type DeletionState struct {
 	RecoveryPointAge time.Duration
 	// ClockHistory has every step that preceded a time in Extents.
 	ClockHistory *clusterpb.ClockHistory
+	// UnarchivedSinceMs, unless it is zero, is the cluster time from which late recovery points may lack changes. It is
+	// the knowledge of the leader alone.
+	UnarchivedSinceMs int64
 }
 
 // NewDeletionState indexes rows by ID.

@@ -277,12 +277,17 @@ func (c *Client) Sync(ctx context.Context, shard Shard) (blockCount uint32, err 
 
 // ListShardFiles returns the drive's shard files of one group, ordered by extent ID and slot.
 func (c *Client) ListShardFiles(ctx context.Context, address Address, groupID uint32) ([]ShardFile, error) {
+	files, _, err := c.ListGroupFiles(ctx, address, groupID)
+	return files, err
+}
+
+// ListGroupFiles is ListShardFiles that also returns the extents of which the drive has a tombstone.
+func (c *Client) ListGroupFiles(ctx context.Context, address Address, groupID uint32) (files []ShardFile, tombstoneExtentIDs []uint64, err error) {
 	response, err := listShardFilesMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneRepair, &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID})
-	var files []ShardFile
 	for _, file := range response.GetFiles() {
 		files = append(files, ShardFile{ExtentID: file.ExtentId, Slot: int(file.Slot), BlockCount: file.BlockCount})
 	}
-	return files, err
+	return files, response.GetTombstoneExtentIds(), err
 }
 
 // ListGroups returns the groups of which the drive may have shard files.

@@ -106,9 +106,9 @@ func (s *Service) registerHandlers() {
 	})
 	fenceGroupMethod.Handle(s.config.Transport, s.handleFenceGroup)
 	handleGroupMethod(s, listShardFilesMethod, func(target *drive, request *drivepb.GroupRequest) (*drivepb.ShardFileList, error) {
-		files, err := target.listShardFiles(request.GroupId)
-		return &drivepb.ShardFileList{Files: files}, err
+		return target.listShardFiles(request.GroupId)
 	})
+	s.registerTombstoneHandlers()
 	handleGroupMethod(s, listGroupsMethod, func(target *drive, _ *drivepb.GroupRequest) (*drivepb.GroupList, error) {
 		groupIDs, err := target.listGroups()
 		return &drivepb.GroupList{GroupIds: groupIDs}, err

@@ -98,23 +98,25 @@ func (d *drive) listDirectory(directory string) ([]drivefs.Entry, error) {
 	return entries, d.checkDirectory()
 }
 
-func (d *drive) listShardFiles(groupID uint32) ([]*drivepb.ShardFile, error) {
+func (d *drive) listShardFiles(groupID uint32) (*drivepb.ShardFileList, error) {
 	entries, err := d.listDirectory(formatGroupDirectory(groupID))
 	if err != nil {
 		return nil, err
 	}
-	var files []*drivepb.ShardFile
+	list := &drivepb.ShardFileList{}
 	var totalBytes int64
 	for _, entry := range entries {
 		if key, isShardFile := parseShardFileName(groupID, entry.Name); isShardFile {
-			files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
+			list.Files = append(list.Files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
 			totalBytes += entry.Size
+		} else if extentID, isTombstone := parseTombstoneName(groupID, entry.Name); isTombstone {
+			list.TombstoneExtentIds = append(list.TombstoneExtentIds, extentID)
 		}
 	}
 	d.mutex.Lock()
 	d.groupBytes[groupID] = totalBytes
 	d.mutex.Unlock()
-	return files, nil
+	return list, nil
 }
 
 func (d *drive) listGroups() ([]uint32, error) {

@@ -38,8 +38,8 @@ func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 	entries, err := audit.ListDangling(ctx, c.index, table)
 	if err == nil && len(entries) > 0 {
 		c.reportProgress("%d records are in deleted extents; searching for their repacked copies", len(entries))
-		if err := c.relocateToRepackedCopies(ctx, entries, table); err != nil {
-			return fmt.Errorf("repeat the lost relocations: %w", err)
+		if err := c.repairDanglingEntries(ctx, entries, table, report); err != nil {
+			return err
 		}
 		entries, err = audit.ListDangling(ctx, c.index, table)
 	}
@@ -55,6 +55,23 @@ func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 		keys = append(keys, DanglingKey{Bucket: formatBucket(c.control.Map(), entry.BucketID), Key: entry.Key})
 	}
 	report.DanglingKeys, report.UncheckedGroupCount = slices.Compact(keys), len(isUnchecked)
+	return nil
+}
+
+// repairDanglingEntries repeats the relocations and the deletions that have freed the extents of entries.
+func (c *Client) repairDanglingEntries(ctx context.Context, entries []audit.DanglingEntry, table filteredTable, report *Report) error {
+	extentReader := c.newExtentReader()
+	defer extentReader.Close()
+	search, err := c.searchCopies(ctx, extentReader, entries, table)
+	if err != nil {
+		return fmt.Errorf("search for repacked copies: %w", err)
+	}
+	if err := c.relocateToRepackedCopies(ctx, extentReader, search); err != nil {
+		return fmt.Errorf("repeat the lost relocations: %w", err)
+	}
+	if report.DeletedKeys, err = c.repeatDeletions(ctx, search); err != nil {
+		return fmt.Errorf("repeat the lost deletions: %w", err)
+	}
 	return nil
 }
 

@@ -25,8 +25,7 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 	err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: c.control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
 		if row.State == clusterpb.Extent_QUARANTINED && !cluster.IsRecoveryExtent(row.Id) {
 			updates.Go(func() error {
-				hasQuarantineEnded := c.control.Now().UnixMilli() >= row.QuarantinedMs+c.control.Map().Settings().QuarantinePeriodMs
-				if hasQuarantineEnded && c.areFilesDeleted(ctx, row) {
+				if c.areFilesDeleted(ctx, row) { // Its age proves nothing, because control may have lost a shorter quarantine_period.
 					return nil
 				}
 				return maintenance.UndoQuarantine(ctx, c.control, row)

@@ -68,7 +68,10 @@ type Report struct {
 	LostBucketCount int `json:"lost_bucket_count,omitempty"`
 	// RestoredBuckets lists them, from cluster version 5.
 	RestoredBuckets []RestoredBucket `json:"restored_buckets,omitempty"`
-	// DanglingKeys lists all keys with a version or a part whose data is deleted.
+	// DeletedKeys lists the keys of the versions and uploads that were removed again, because tombstones prove that
+	// they were deleted or overwritten after the recovery point.
+	DeletedKeys []DanglingKey `json:"deleted_keys,omitempty"`
+	// DanglingKeys lists all keys that keep a version or a part whose data is deleted or lost.
 	DanglingKeys []DanglingKey `json:"dangling_keys,omitempty"`
 	// UncheckedGroupCount counts the placement groups whose keys it may omit, because drives do not answer or seals are pending.
 	UncheckedGroupCount int `json:"unchecked_group_count,omitempty"`
@@ -77,9 +80,9 @@ type Report struct {
 }
 
 // IsLogIncomplete reports whether the recovery may have lost more than the changes that were not archived yet.
-// Dangling keys show that the log lacks changes for longer than a quarantine.
+// Deleted and dangling keys show that the log lacks changes for longer than a quarantine.
 func (r Report) IsLogIncomplete() bool {
-	return len(r.DanglingKeys) > 0 || r.Control.isLogIncomplete() || r.Index.isLogIncomplete()
+	return len(r.DeletedKeys)+len(r.DanglingKeys) > 0 || r.Control.isLogIncomplete() || r.Index.isLogIncomplete()
 }
 
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the

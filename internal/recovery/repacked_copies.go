@@ -26,63 +26,79 @@ import (
 // relocationsPerMutation bounds the size of one mutation.
 const relocationsPerMutation = 256
 
-// relocateToRepackedCopies repeats the relocations that a recovery has lost, for the dangling entries whose records the
-// repacker has copied. Nothing refers to those copies, so the collector would delete them after the release.
-func (c *Client) relocateToRepackedCopies(ctx context.Context, entries []audit.DanglingEntry, table filteredTable) error {
-	isDangling := map[uint64]bool{}
-	recordsByKey := map[index.Key][]format.RecordEntry{}
+// copySearch is the result of a search for the copies of the records of dangling entries.
+type copySearch struct {
+	// isDangling holds the extents of those entries.
+	isDangling map[uint64]bool
+	// recordsByKey has each of their keys, and its records in the later extents.
+	recordsByKey map[index.Key][]format.RecordEntry
+	// unscannedRows are the later extents whose records may be missing from recordsByKey.
+	unscannedRows []*clusterpb.Extent
+}
+
+// searchCopies scans the extents to which the repacker may have copied the records of entries.
+func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, entries []audit.DanglingEntry, table filteredTable) (*copySearch, error) {
+	search := &copySearch{isDangling: map[uint64]bool{}, recordsByKey: map[index.Key][]format.RecordEntry{}}
 	var firstSequence uint64 = math.MaxUint64
 	for _, entry := range entries {
-		isDangling[entry.ExtentID] = true
-		recordsByKey[index.Key{BucketID: entry.BucketID, Name: entry.Key}] = nil
+		search.isDangling[entry.ExtentID] = true
+		search.recordsByKey[index.Key{BucketID: entry.BucketID, Name: entry.Key}] = nil
 		firstSequence = min(firstSequence, cluster.GetExtentSequence(entry.ExtentID))
 	}
 	rows, err := c.listRecentExtents(ctx, time.Time{})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { // An output is allocated after its inputs.
-		return table.isOmitted(row.Id) || isDangling[row.Id] || cluster.GetExtentSequence(row.Id) <= firstSequence
-	})
-	extentReader := c.newExtentReader()
-	defer extentReader.Close()
-	collectRecords(ctx, extentReader, rows, recordsByKey)
-	var repairs errgroup.Group
-	repairs.SetLimit(concurrentRowReads)
-	for key, records := range recordsByKey {
-		if len(records) == 0 {
-			continue
-		}
-		repairs.Go(func() error {
-			if err := c.relocateKey(ctx, extentReader, key, records, isDangling); err != nil {
-				return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
-			}
-			return nil
-		})
-	}
-	return cmp.Or(repairs.Wait(), ctx.Err())
-}
-
-// collectRecords adds the records of rows to the keys that recordsByKey has.
-func collectRecords(ctx context.Context, extentReader *reader.Reader, rows []*clusterpb.Extent, recordsByKey map[index.Key][]format.RecordEntry) {
 	var mutex sync.Mutex
 	var scans errgroup.Group
 	scans.SetLimit(maxConcurrentExtents)
 	for _, row := range rows {
+		if cluster.GetExtentSequence(row.Id) <= firstSequence { // An output is allocated after its inputs.
+			continue
+		}
 		scans.Go(func() error {
-			records, _ := scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
+			var records []format.RecordEntry
+			isComplete := false
+			if !table.isOmitted(row.Id) && !search.isDangling[row.Id] {
+				var err error
+				records, err = scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
+				isComplete = err == nil && !row.HasProvisionalSeal && row.BlockCount > 0
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if !isComplete {
+				search.unscannedRows = append(search.unscannedRows, row)
+			}
 			for _, record := range records {
 				key := index.Key{BucketID: record.BucketID, Name: record.Key}
-				if others, isSelected := recordsByKey[key]; isSelected {
-					recordsByKey[key] = append(others, record)
+				if others, isSelected := search.recordsByKey[key]; isSelected {
+					search.recordsByKey[key] = append(others, record)
 				}
 			}
 			return nil
 		})
 	}
 	_ = scans.Wait() // No scan returns an error.
+	return search, ctx.Err()
+}
+
+// relocateToRepackedCopies repeats the relocations that a recovery has lost, for the dangling entries whose records the
+// repacker has copied. Nothing refers to those copies, so the collector would delete them after the release.
+func (c *Client) relocateToRepackedCopies(ctx context.Context, extentReader *reader.Reader, search *copySearch) error {
+	var repairs errgroup.Group
+	repairs.SetLimit(concurrentRowReads)
+	for key, records := range search.recordsByKey {
+		if len(records) == 0 {
+			continue
+		}
+		repairs.Go(func() error {
+			if err := c.relocateKey(ctx, extentReader, key, slices.Clone(records), search.isDangling); err != nil {
+				return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(repairs.Wait(), ctx.Err())
 }
 
 // relocateKey replaces the locators of key in the extents of isDangling by their copies among records.

@@ -53,6 +53,8 @@ const CrossChecks = Release050
 // FinalTimes adds the mutations whose time is final at their commit, ADVANCE_TIME, and the times at which
 // a version was restored or became noncurrent.
 const FinalTimes = Release050
+// ExtentTombstones adds the files that record the deletion of an extent to which the recovery point may refer.
+const ExtentTombstones = Release050
 
 // RelayedReports lets a node ask another one for the reports of a store that it cannot reach.
 const RelayedReports = Release050

@@ -101,8 +101,10 @@ type DeletionState struct {
 	DeletionsSuspendedReason string                  `protobuf:"bytes,4,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
 	LastExtentSequence       uint64                  `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
 	LastBucketId             uint64                  `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Unless it is zero, the recovery points are late, and may lack the changes from this cluster time on.
+	UnarchivedSinceMs int64 `protobuf:"varint,7,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeletionState) Reset() {
@@ -191,6 +193,13 @@ func (x *DeletionState) GetLastBucketId() uint64 {
 	return 0
 }
 
+func (x *DeletionState) GetUnarchivedSinceMs() int64 {
+	if x != nil {
+		return x.UnarchivedSinceMs
+	}
+	return 0
+}
+
 var File_internal_control_controlpb_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
@@ -202,7 +211,7 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xb2\x03\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xe2\x03\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
@@ -211,7 +220,8 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x12<\n" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
 	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +
-	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketIdB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
+	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketId\x12.\n" +
+	"\x13unarchived_since_ms\x18\a \x01(\x03R\x11unarchivedSinceMsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (
 	file_internal_control_controlpb_deletion_proto_rawDescOnce sync.Once

@@ -57,6 +57,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
 	r.LastBucketId = m.LastBucketId
+	r.UnarchivedSinceMs = m.UnarchivedSinceMs
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
@@ -145,6 +146,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 		return false
 	}
 	if this.LastBucketId != that.LastBucketId {
+		return false
+	}
+	if this.UnarchivedSinceMs != that.UnarchivedSinceMs {
 		return false
 	}
 	if this.RecoveryPointAgeMs != that.RecoveryPointAgeMs {
@@ -273,6 +277,11 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
+	if m.UnarchivedSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedSinceMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastBucketId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBucketId))
 		i--
@@ -370,6 +379,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.LastBucketId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBucketId))
+	}
+	if m.UnarchivedSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnarchivedSinceMs))
 	}
 	if m.RecoveryPointAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointAgeMs))
@@ -718,6 +730,25 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastBucketId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedSinceMs", wireType)
+			}
+			m.UnarchivedSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnarchivedSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control"
@@ -43,20 +44,35 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 	}
 	response, err := l.readDeletionState(ctx, request)
 	if err == nil {
-		response.RecoveryPointAgeMs = l.computeRecoveryPointAgeMs()
-		response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, response.RecoveryPointAgeMs)
+		l.addRecoveryLag(response)
 	}
 	return response, err
 }
 
-// computeRecoveryPointAgeMs returns the age of the oldest change that the recovery points lack, if they are late. A
-// quarantine lasts at least that long, because a recovery would undo the deletions and relocations that its proof rests on.
-func (l *leader) computeRecoveryPointAgeMs() int64 {
-	lag := l.liveness.findRecoveryLag()
-	if lag <= cluster.MaxRecoveryPointAge || l.isOutOfSpace() {
-		return 0
+// addRecoveryLag makes a quarantine last until late recovery points have passed its start, because a recovery would undo
+// the deletions and relocations that its proof rests on. Where it cannot wait, the deletion leaves tombstones.
+func (l *leader) addRecoveryLag(response *controlpb.DeletionState) {
+	if lag := l.liveness.findRecoveryLag(); lag > cluster.MaxRecoveryPointAge {
+		ageMs := (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
+		response.UnarchivedSinceMs = max(1, l.timeSource.Now().UnixMilli()-ageMs)
+		if !l.isOutOfSpace() {
+			response.RecoveryPointAgeMs = ageMs
+			response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, ageMs)
+		}
 	}
-	return (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
+	// A new leader has yet to hear the lags.
+	if time.Since(l.liveness.termStart) < discoveryAllowance && !hasWritableGroup(l.getMap()) {
+		response.UnarchivedSinceMs = 1
+	}
+}
+
+func hasWritableGroup(m *cluster.Map) bool {
+	for _, group := range m.Groups {
+		if schedule.IsGroupWritable(m, group) {
+			return true
+		}
+	}
+	return false
 }
 
 // isOutOfSpace reports that no group accepts uploads, and that one with enough online drives has a drive with less space
@@ -65,14 +81,11 @@ func (l *leader) isOutOfSpace() bool {
 	m := l.getMap()
 	driveIDs := map[uint64]bool{}
 	for _, group := range m.Groups {
-		if schedule.IsGroupWritable(m, group) {
-			return false
-		}
 		if !cluster.IsWideGroup(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group)) {
 			for _, driveID := range group.DriveIds {
 				driveIDs[driveID] = m.IsDriveOnline(driveID)
 			}
 		}
 	}
-	return l.liveness.hasExhaustedDrive(driveIDs)
+	return !hasWritableGroup(m) && l.liveness.hasExhaustedDrive(driveIDs)
 }

@@ -305,10 +305,11 @@ func (x *GroupRequest) GetRequiresMap() bool {
 }
 
 type ShardFileList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*ShardFile           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Files              []*ShardFile           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	TombstoneExtentIds []uint64               `protobuf:"fixed64,2,rep,packed,name=tombstone_extent_ids,json=tombstoneExtentIds,proto3" json:"tombstone_extent_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardFileList) Reset() {
@@ -344,6 +345,13 @@ func (*ShardFileList) Descriptor() ([]byte, []int) {
 func (x *ShardFileList) GetFiles() []*ShardFile {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *ShardFileList) GetTombstoneExtentIds() []uint64 {
+	if x != nil {
+		return x.TombstoneExtentIds
 	}
 	return nil
 }
@@ -486,9 +494,10 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\frequires_map\x18\x04 \x01(\bR\vrequiresMap\"@\n" +
+	"\frequires_map\x18\x04 \x01(\bR\vrequiresMap\"r\n" +
 	"\rShardFileList\x12/\n" +
-	"\x05files\x18\x01 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\"]\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\x120\n" +
+	"\x14tombstone_extent_ids\x18\x02 \x03(\x06R\x12tombstoneExtentIds\"]\n" +
 	"\tShardFile\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1f\n" +

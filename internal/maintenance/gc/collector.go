@@ -16,6 +16,7 @@
 //     reused. A file that is found without a row passes through a quarantine of its own.
 //  6. Every step is idempotent, so any number of nodes may collect the same extent.
 //  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every record referenced.
+//  8. A tombstone is written only after the proof of 4, and the deletion of the row that rests on it.
 package gc
 
 import (
@@ -83,6 +84,7 @@ type collector struct {
 func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
+	s.expiredTombstones = map[uint32]map[tombstone]bool{}
 	runner.Schedule("collect extents", c.collectGroups)
 	runner.Schedule("repack extents", (&repacker{collector: c, outputLimits: map[clusterpb.RepackReason]uint64{}}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)

@@ -121,11 +121,15 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 		return fmt.Errorf("the row has state %s after its deletion", row.State)
 	}
 	clusterMap := c.Source.Map()
+	deleteShard := func(shard drive.Shard) error { return c.config.Drives.DeleteFinally(ctx, shard) }
+	if needsTombstones(clusterMap, quarantined, state) {
+		deleteShard = func(shard drive.Shard) error { return c.config.Drives.ReplaceWithTombstone(ctx, shard) }
+	}
 	var deletions errgroup.Group
 	deleteFile := func(slot int, driveID uint64) {
 		if clusterMap.IsDriveOnline(driveID) {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
-			deletions.Go(func() error { return c.config.Drives.DeleteFinally(ctx, shard) })
+			deletions.Go(func() error { return deleteShard(shard) })
 		}
 	}
 	for slot, driveID := range state.Group.DriveIds {

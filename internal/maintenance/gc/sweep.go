@@ -25,6 +25,8 @@ type sweeper struct {
 	previousRound time.Time
 	quarantines   map[uint32]maintenance.FileQuarantine // By group.
 	erasures      map[uint32]*groupErasure
+	// expiredTombstones holds, by group, those that the last sweep has found while the recovery points were current.
+	expiredTombstones map[uint32]map[tombstone]bool
 	// firstSweepMs is the cluster time of the first round with an erasure period.
 	firstSweepMs int64
 }
@@ -94,7 +96,7 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Map: s.Source.Map(), Quarantine: s.getQuarantine(groupID)}
-	strays, blockCounts, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
+	strays, blockCounts, tombstones, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
 		files.UntrimmedCount += countUntrimmedFiles(row, blockCounts[row.Id], files.Map.Header.CollectableEpoch)
@@ -116,7 +118,7 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 		files.Err = drive.ErrUnavailable
 	}
 	s.reportErasure(groupID, rows, files)
-	return errors.Join(err, s.measureDueExtents(ctx, rows))
+	return errors.Join(err, s.sweepTombstones(ctx, groupID, tombstones), s.measureDueExtents(ctx, rows))
 }
 
 // sweepStrayFiles quarantines the files that control in two sites shows to have no row, and deletes them afterwards.
@@ -146,7 +148,10 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 }
 
 // listShardFiles returns, by extent, the files of a group on those of its drives that answer, and their lengths.
-func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards map[uint64][]drive.Shard, blockCounts map[uint64][]uint32, unlistedDriveIDs []uint64, _ error) {
+// It also returns the tombstones.
+func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (
+	shards map[uint64][]drive.Shard, blockCounts map[uint64][]uint32, tombstones []tombstone, unlistedDriveIDs []uint64, _ error,
+) {
 	clusterMap := s.Source.Map()
 	shards, blockCounts = map[uint64][]drive.Shard{}, map[uint64][]uint32{}
 	var failures []error
@@ -157,7 +162,11 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 		}
 		address := drive.LocateDrive(clusterMap, driveID)
 		files, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]drive.ShardFile, error) {
-			return s.config.Drives.ListShardFiles(ctx, address, groupID)
+			files, extentIDs, err := s.config.Drives.ListGroupFiles(ctx, address, groupID)
+			for _, extentID := range extentIDs {
+				tombstones = append(tombstones, tombstone{address, extentID})
+			}
+			return files, err
 		})
 		if err != nil {
 			failures = append(failures, err)
@@ -168,7 +177,7 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 			blockCounts[file.ExtentID] = append(blockCounts[file.ExtentID], file.BlockCount)
 		}
 	}
-	return shards, blockCounts, unlistedDriveIDs, errors.Join(failures...)
+	return shards, blockCounts, tombstones, unlistedDriveIDs, errors.Join(failures...)
 }
 
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {
