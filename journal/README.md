@@ -123,7 +123,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
 - [The log reported unrecoverable records although no object was lost](bug-log-reported-unreferenced-stripes-as-unrecoverable.md)
 - [A long copy was stored, but reported InternalError](bug-long-copy-stored-with-error.md)
-- [The list of lost uploads omits empty objects, and omitted lost completions](bug-lost-completions-are-not-listed.md)
+- [The list of lost uploads omitted empty objects and lost completions](bug-lost-completions-are-not-listed.md)
 - [A diverged replica served for another period if its verdict was lost](bug-lost-consistency-verdict.md)
 - [An open extent that had lost all its drives was sealed as empty](bug-lost-open-extent-is-sealed-as-empty.md)
 - [A gateway whose registration was lost accepted a revoked key](bug-lost-registration-keeps-revoked-key.md)

@@ -207,9 +207,6 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UploadListingError != "" {
 		fmt.Fprintf(output, "Some incomplete uploads may not be listed; use ListMultipartUploads. The cause: %s\n", report.UploadListingError)
 	}
-	if !report.IndexPoint.IsZero() {
-		fmt.Fprintln(output, "Lost empty objects are not listed.")
-	}
 	printRecoveryWarnings(output, report.Report)
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")

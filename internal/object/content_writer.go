@@ -93,7 +93,20 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	if content.MD5 != nil && !bytes.Equal(content.MD5, stored.md5) {
 		return storedContent{}, fmt.Errorf("%w: digest %x, expected %x", ErrBadDigest, stored.md5, content.MD5)
 	}
+	if size == 0 {
+		return stored, w.writeEmptyMarker(ctx)
+	}
 	return stored, nil
+}
+
+// writeEmptyMarker returns once the marker is durable. The content does not refer to it.
+func (w *contentWriter) writeEmptyMarker(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	marker := format.NewEmptyMarker(w.owner)
+	defer marker.Data.Release()
+	_, err := w.upload.Append(marker).Wait(ctx)
+	return translateError(err)
 }
 
 // receiveBody reads the whole body, and returns its size.

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -39,7 +40,7 @@ type UnindexedObject struct {
 	Key    string `json:"key"`
 	// UploadID is set for an incomplete multipart upload, whose Records are omitted.
 	UploadID string `json:"upload_id,omitempty"`
-	// Records are in the order of their extents, which need not be that of their bytes.
+	// Records are in the order of their extents, which need not be that of their bytes. An empty object has none.
 	Records []*clusterpb.Locator `json:"records"`
 	Bytes   uint64               `json:"bytes"`
 }
@@ -133,13 +134,18 @@ func (c *Client) newExtentReader() *reader.Reader {
 }
 
 // removeRepackedCopies omits the entries whose bytes the key's current object has in another extent: the emptied
-// inputs of the repacker, and its outputs whose relocations are lost. An entry remains if its row cannot be read.
+// inputs of the repacker, and its outputs whose relocations are lost. It also omits the markers of the empty
+// objects that exist. An entry remains if its row cannot be read.
 func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.RecordEntry) (remaining []format.RecordEntry) {
 	isCopy := make([]bool, len(entries))
 	var reads errgroup.Group
 	reads.SetLimit(concurrentRowReads)
 	for position, entry := range entries {
 		reads.Go(func() error {
+			if entry.IsEmptyMarker() {
+				isCopy[position] = c.hasVersion(ctx, entry.Owner)
+				return nil
+			}
 			row, err := c.index.Get(ctx, index.Key{BucketID: entry.BucketID, Name: entry.Key})
 			// The parts of a multipart object have version IDs of their own. A copy keeps its random checksum seed, unless it was merged.
 			isCopy[position] = err == nil && (row.VersionId == entry.VersionID || slices.ContainsFunc(row.Locators, func(locator *clusterpb.Locator) bool {
@@ -157,6 +163,15 @@ func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.Reco
 	return remaining
 }
 
+// hasVersion reports whether the index is known to have the version of owner, which need not be current.
+func (c *Client) hasVersion(ctx context.Context, owner format.Owner) bool {
+	selectors := []*indexpb.VersionSelector{{}, {HasVersionId: true, VersionId: owner.VersionID}}
+	return slices.ContainsFunc(selectors, func(selector *indexpb.VersionSelector) bool {
+		row, err := c.index.GetVersion(ctx, index.Key{BucketID: owner.BucketID, Name: owner.Key}, selector)
+		return err == nil && row.VersionId == owner.VersionID
+	})
+}
+
 func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*UnindexedObject {
 	objects := map[format.Owner]*UnindexedObject{}
 	// The repacker's copy of a record keeps its random checksum seed.
@@ -172,7 +187,10 @@ func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*Unin
 		}
 		isListed[identity] = true
 		if objects[entry.Owner] == nil {
-			objects[entry.Owner] = &UnindexedObject{Bucket: formatBucket(clusterMap, entry.BucketID), Key: entry.Key}
+			objects[entry.Owner] = &UnindexedObject{Bucket: formatBucket(clusterMap, entry.BucketID), Key: entry.Key, Records: []*clusterpb.Locator{}}
+		}
+		if entry.IsEmptyMarker() {
+			continue
 		}
 		objects[entry.Owner].Records = append(objects[entry.Owner].Records, entry.Locator)
 		objects[entry.Owner].Bytes += uint64(entry.Locator.Length)

@@ -191,6 +191,17 @@ func TestWrittenAndFencedSparesAreReplacedWhenControlReturns(t *testing.T) {
 	})
 }
 
+func (f *fixture) waitForErasure() {
+	f.WaitUntil(func() error {
+		time.Sleep(time.Second)
+		status, err := callAdmin(f, 0, adminapi.GetErasure, adminapi.Empty{})
+		if err == nil && len(status.Remaining) > 0 {
+			err = fmt.Errorf("the erasure is incomplete in %v", status.Remaining)
+		}
+		return err
+	})
+}
+
 func TestSparesOutlastTheirEpochAndDelayNoErasure(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -215,14 +226,7 @@ func TestSparesOutlastTheirEpochAndDelayNoErasure(t *testing.T) {
 		}
 		_, err = callAdmin(f, 0, adminapi.StartErasure, adminapi.Empty{})
 		requireNoError(t, err)
-		f.WaitUntil(func() error {
-			time.Sleep(time.Second)
-			status, err := callAdmin(f, 0, adminapi.GetErasure, adminapi.Empty{})
-			if err == nil && len(status.Remaining) > 0 {
-				err = fmt.Errorf("the erasure is incomplete in %v", status.Remaining)
-			}
-			return err
-		})
+		f.waitForErasure()
 		actual := f.listSpareIDs()
 		if len(actual) != len(spareIDs)-1 || slices.ContainsFunc(actual, func(extentID uint64) bool { return slices.Contains(spareIDs, extentID) }) {
 			t.Errorf("after the erasure the spares are %x, expected %d others than %x", actual, len(spareIDs)-1, spareIDs)

@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestRecoveryListsALostCompletion(t *testing.T) {
@@ -45,7 +44,6 @@ func TestRecoveryListsALostCompletion(t *testing.T) {
 
 func TestRecoveryListsALostEmptyObject(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the object is lost and not listed`})
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		time.Sleep(maxLostWrites)
@@ -61,7 +59,9 @@ func TestRecoveryListsALostEmptyObject(t *testing.T) {
 		requireNoError(t, err)
 		unindexed, _, err := client.ListUnindexed(t.Context(), report.IndexPoint)
 		requireNoError(t, err)
-		if !slices.ContainsFunc(unindexed, func(listed *recovery.UnindexedObject) bool { return listed.Key == address.Key }) {
+		if !slices.ContainsFunc(unindexed, func(listed *recovery.UnindexedObject) bool {
+			return listed.Key == address.Key && listed.Bytes == 0 && len(listed.Records) == 0
+		}) {
 			t.Error("the object is lost and not listed")
 		}
 	})
