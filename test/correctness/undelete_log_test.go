@@ -1,12 +1,15 @@
 package correctness
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -94,11 +97,20 @@ func TestUndeleteReportsTheChangesThatARecoveryCouldNotArchive(t *testing.T) {
 		f.WipeIndexDisks(voters[:5]...)
 		f.Start(voters[:5]...)
 		f.setDrivesFull(true)
-		if report, err := f.recoverMetadata(); report.Index == nil || report.Index.SurvivorCount == 0 {
+		report, err := f.recoverMetadata()
+		if errors.Is(err, recovery.ErrSingleSurvivor) && report.Control == nil { // Control was committing that the drives are full.
+			client := f.NewRecoveryClient()
+			defer client.Close()
+			client.TrustsSingleSurvivor = true
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			report, err = client.Recover(ctx)
+		}
+		if report.Index == nil || report.Index.SurvivorCount == 0 {
 			t.Fatalf("recovered %+v with error %v, expected a survivor", report.Index, err)
 		}
 		f.setDrivesFull(false)
-		_, err := f.recoverMetadata()
+		_, err = f.recoverMetadata()
 		requireNoError(t, err)
 		f.WaitUntilReady()
 		time.Sleep(maxLostWrites)
