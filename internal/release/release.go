@@ -34,6 +34,7 @@ const Baseline = Release040
 
 // CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
 const CommandChecksums = Release050
+
 // SpareLogExtents adds the spare extents in which the change log continues while control is unavailable.
 const SpareLogExtents = Release050
 
@@ -53,6 +54,7 @@ const CrossChecks = Release050
 // FinalTimes adds the mutations whose time is final at their commit, ADVANCE_TIME, and the times at which
 // a version was restored or became noncurrent.
 const FinalTimes = Release050
+
 // ExtentTombstones adds the files that record the deletion of an extent to which the recovery point may refer.
 const ExtentTombstones = Release050
 
