@@ -58,13 +58,15 @@ func TestRecoveryNeitherDropsNorTrustsTheEntriesOfASingleSurvivor(t *testing.T) 
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		keys := f.putObjects(0, "photo", 2)
 		time.Sleep(maxLostWrites)
-		f.setDrivesFull(true) // It keeps the deletion out of the log.
+		f.failRecoveryExtentWrites() // It keeps the deletion out of the log.
 		deleted := f.deleteKeys(keys[:1])
 		time.Sleep(time.Second)
 		f.Kill(0)
 		f.WipeIndexDisks(f.ListNodes()[1:]...)
 		f.Start(f.ListNodes()...)
-		f.setDrivesFull(false)
+		for _, filesystem := range f.listDrives() {
+			filesystem.InjectErrors(nil)
+		}
 		if _, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrSingleSurvivor) {
 			t.Fatalf("the recovery gave error %v, expected %v", err, recovery.ErrSingleSurvivor)
 		}
