@@ -22,3 +22,9 @@ CI took 20 minutes, because its stages ran one after another and it linted twice
 including the same API tests and Go clients. The tests of `tristore admin keys` and `erase` need the binary, and run only there.
 
 Virtual time starts in 2000, so the fixture first sleeps until 2027: the tests use 2001 and 2024 as past dates. The bubble also found that the MinIO test leaked a goroutine for each object that it did not close.
+
+## Tests on the real clock
+
+Concurrent stages raise the load on the remaining tests of real sockets. I ran those of `rpc`, `tcp`, `http1`, `bench`, `devcluster` and `cmd/tristore` 5 to 20 times each at
+a low priority beside busy processors. Only `TestRepliesToAFullSocketDoNotBlockAndKeepTheirOrder` failed, in 4 of 8 runs under the race detector at `nice` 15: its client
+stopped reading for more than the 3 s after which a connection counts as dead. It now reads one byte per millisecond instead.

@@ -44,10 +44,12 @@ func startOnLoopback(t testing.TB, config rpc.Config, serverAddress string) (*rp
 	return transport, listener.Addr().String()
 }
 
-func startTLSPair(t testing.TB) (client, server *rpc.Transport) {
+func startTLSPair(t testing.TB) (client, server *rpc.Transport) { return startTLSPairWithDial(t, nil) }
+
+func startTLSPairWithDial(t testing.TB, dial func(context.Context, string) (net.Conn, error)) (client, server *rpc.Transport) {
 	directory := t.TempDir()
 	server, address := startOnLoopback(t, rpc.Config{NodeID: 2, Credentials: issueCredentials(t, directory, "server", 2)}, "")
-	client, _ = startOnLoopback(t, rpc.Config{NodeID: 1, Credentials: issueCredentials(t, directory, "client", 1)}, address)
+	client, _ = startOnLoopback(t, rpc.Config{NodeID: 1, Credentials: issueCredentials(t, directory, "client", 1), Dial: dial}, address)
 	return client, server
 }
 
@@ -171,17 +173,34 @@ func BenchmarkCallOverTLS(b *testing.B) {
 	}
 }
 
-// The client stops reading while replies are written directly, until the socket accepts only part of one.
+// throttledConn reads one byte per millisecond while isThrottled is set. A client that read nothing would
+// close the connection after 3 s of silence, which a busy machine can need to fill the socket.
+type throttledConn struct {
+	net.Conn
+	isThrottled *atomic.Bool
+}
+
+func (c throttledConn) Read(destination []byte) (int, error) {
+	if c.isThrottled.Load() {
+		time.Sleep(time.Millisecond)
+		destination = destination[:min(len(destination), 1)]
+	}
+	return c.Conn.Read(destination)
+}
+
+// The client barely reads while replies are written directly, until the socket accepts only part of one.
 func TestRepliesToAFullSocketDoNotBlockAndKeepTheirOrder(t *testing.T) {
 	const replyCount, payloadBytes = 100, 150 << 10
-	client, server := startTLSPair(t)
+	var isThrottled atomic.Bool
+	client, server := startTLSPairWithDial(t, func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return throttledConn{conn, &isThrottled}, err
+	})
 	calls := make(chan rpc.ServerCall[*textMessage], replyCount)
 	echoMethod.HandleInline(server, func(_ *textMessage, call rpc.ServerCall[*textMessage]) { calls <- call })
-	resumeReading := make(chan struct{})
 	received := make(chan []byte, replyCount)
 	for range replyCount {
 		echoMethod.CallAsync(client, 2, rpc.LaneData, &textMessage{}, rpc.Payload{}, 0, func(_ *textMessage, payload rpc.Payload, err error) {
-			<-resumeReading
 			if err != nil {
 				t.Error(err)
 			}
@@ -190,10 +209,12 @@ func TestRepliesToAFullSocketDoNotBlockAndKeepTheirOrder(t *testing.T) {
 	}
 	buildPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, payloadBytes) }
 	for index := range replyCount {
-		(<-calls).ReplyWithPayload(&textMessage{}, rpc.Payload{Bytes: buildPayload(index)})
+		call := <-calls
+		isThrottled.Store(true)
+		call.ReplyWithPayload(&textMessage{}, rpc.Payload{Bytes: buildPayload(index)})
 		time.Sleep(time.Millisecond)
 	}
-	close(resumeReading)
+	isThrottled.Store(false)
 	for index := range replyCount {
 		if !bytes.Equal(<-received, buildPayload(index)) {
 			t.Errorf("reply %d has other bytes", index)
