@@ -17,6 +17,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The admin listener had no limit on connections or on the time for a body](bug-admin-listener-had-no-limits.md)
 - [`tristore admin` sent its secret key to a removed node](bug-admin-secret-reaches-removed-node.md)
 - [Abandoned reads stayed in the queues of the drives](bug-abandoned-reads-stayed-queued.md)
+- [A power loss after a kill left a store without its marker](bug-power-loss-after-kill-lost-the-marker.md)
 - [A constant commit latency was taken for an overload](bug-constant-commit-latency-was-an-overload.md)
 - [The API tests failed when the machine was starved of CPU](bug-api-tests-failed-on-a-starved-machine.md)
 - [The audit was silent about extents that have a row but no files](bug-audit-silent-about-undecodable-extents.md)

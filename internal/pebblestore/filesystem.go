@@ -90,16 +90,18 @@ func newEmptyTable() (vfs.File, error) {
 	return memory.Open("empty")
 }
 
-// Create syncs the directory before and after it creates a marker. Pebble creates a MANIFEST, creates
-// its marker and removes the previous marker with no directory sync in between, so a power loss could
-// leave a marker without its MANIFEST, or no marker.
-func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// syncBeforeMarkerChange syncs the directory of name if that is a marker, which is about to be created or removed. Pebble
+// creates a MANIFEST, creates its marker and removes the previous marker with no directory sync in between, so a power
+// loss could leave a marker without its MANIFEST, or no marker. The removal may be the first step of the next process.
+func (fs *failStopFS) syncBeforeMarkerChange(name string) {
 	if strings.HasPrefix(fs.PathBase(name), markerPrefix) {
 		directory := fs.PathDir(name)
-		syncEntries := func() error { return syncDirectory(fs.FS, directory) }
-		fs.mutate("sync", directory, syncEntries)
-		defer fs.mutate("sync", directory, syncEntries)
+		fs.mutate("sync", directory, func() error { return syncDirectory(fs.FS, directory) })
 	}
+}
+
+func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.syncBeforeMarkerChange(name)
 	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
@@ -167,6 +169,7 @@ func (fs *failStopFS) Link(oldName, newName string) error {
 }
 
 func (fs *failStopFS) Remove(name string) error {
+	fs.syncBeforeMarkerChange(name)
 	if fs.failure.get() != nil {
 		return nil
 	}

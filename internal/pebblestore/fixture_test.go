@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -17,7 +18,7 @@ type testStore struct {
 }
 
 func openTestStore(config Config) (*testStore, error) {
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	opened := &testStore{}
 	_, err := Open(config, opened.loadIdentity)
 	return opened, err

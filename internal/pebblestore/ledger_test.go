@@ -5,10 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -220,6 +222,7 @@ func TestCrashedStoreIsNeverTakenForCorrupt(t *testing.T) {
 func runCrashSequence(t *testing.T, fault ioFault, seed uint64) {
 	const startCount = 8
 	image, random := newStoreImage(t), rand.New(rand.NewPCG(seed, 0))
+	image.config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})) // It names the cause of a corruption.
 	current, crashCount := crashedDisk{disk: image.disk}, 0
 	for start := range uint64(startCount) {
 		recorder := &crashRecorder{FS: current.disk, fault: fault, t: t, current: current, random: rand.New(rand.NewPCG(seed, start+1))}
@@ -246,6 +249,44 @@ func runCrashSequence(t *testing.T, fault ioFault, seed uint64) {
 		}
 	}
 	t.Logf("opened %d crashed disks", crashCount)
+}
+
+// A process is killed after it has created a marker, whose directory entry is not yet durable. Its successor
+// removes the previous marker, and a power loss then keeps only that removal.
+func TestPowerLossAfterAKillLeavesAMarker(t *testing.T) {
+	image := newStoreImage(t)
+	// openAndCopy returns the result of copyDisk just after the first operation of that kind on a marker.
+	openAndCopy := func(disk *vfs.MemFS, kind errorfs.OpKind, copyDisk func(markerPath string) *vfs.MemFS) (copied *vfs.MemFS) {
+		var mutex sync.Mutex
+		var markerPath string
+		opened, err := image.open(injectErrors(disk, func(operation errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if markerPath != "" && copied == nil {
+				copied = copyDisk(markerPath)
+			} else if operation.Kind == kind && strings.HasPrefix(path.Base(operation.Path), markerPrefix) {
+				markerPath = operation.Path
+			}
+			return nil
+		}))
+		image.requireNoError(err)
+		image.requireNoError(opened.Close())
+		return copied
+	}
+	killed := openAndCopy(image.disk, errorfs.OpCreate, func(string) *vfs.MemFS {
+		return (&crashRecorder{FS: image.disk, t: t, current: crashedDisk{disk: image.disk}}).copyAfterKill()
+	})
+	crashed := openAndCopy(killed, errorfs.OpRemove, func(markerPath string) *vfs.MemFS {
+		disk := killed.CrashClone(vfs.CrashCloneCfg{})
+		image.requireNoError(disk.Remove(markerPath))
+		return disk
+	})
+	opened, err := image.open(crashed)
+	image.requireNoError(err)
+	image.requireNoError(opened.Close())
+	if opened.id != image.storeID {
+		t.Errorf("the store has ID %x, expected %x", opened.id, image.storeID)
+	}
 }
 
 // recordHistory writes rows in every way, and ends with two closed WALs whose flush has not begun. If
