@@ -233,6 +233,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An extent with five rebuilt slots was never sealed](bug-seal-ignores-fence-on-damaged-slot.md)
 - [A new group could elect a second leader for its first term](bug-second-leader-of-first-term.md)
 - [A copy onto its own key committed without the conditions that it relied on](bug-self-copy-assumptions-unchecked.md)
+- [A shortage of file descriptors failed the stores](bug-descriptor-shortage-failed-stores.md)
 - [After a stop of the nodes one by one, eight voters serve nothing](bug-sequential-stop-needs-the-last-voters.md)
 - [A stripe with two wrongly encoded units was unreadable](bug-several-wrong-units.md)
 - [A shutdown dropped the pending hints of garbage and damage](bug-shutdown-drops-hints.md)

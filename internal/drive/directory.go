@@ -102,6 +102,9 @@ func (c *directory) check(current *drive) (*drive, error) {
 func (c *directory) finishCheck(current *drive, failure error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if isResourceShortage(failure) { // The next check decides.
+		failure = c.failure
+	}
 	if failure != nil && c.failure == nil && current == nil && !errors.Is(failure, errServiceClosed) {
 		c.service.config.Logger.Error("drive directory is unusable", "path", c.filesystem.Path(), "error", failure)
 	}

@@ -122,6 +122,9 @@ func loadSuperblock(filesystem drivefs.FS) (loaded superblock, staleCopy int, er
 			copies[copyIndex], copyErr = decodeSuperblock(encoded.Bytes)
 			encoded.Release()
 		}
+		if isResourceShortage(copyErr) { // The other copy may lack the latest fences.
+			return superblock{}, -1, copyErr
+		}
 		if copyErr != nil {
 			copies[copyIndex] = superblock{}
 			if !errors.Is(copyErr, errNoSuperblock) && !errors.Is(copyErr, fs.ErrNotExist) {

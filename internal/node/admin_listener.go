@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -106,12 +107,16 @@ func limitAdminConnections(listener net.Listener) net.Listener {
 
 func computeAdminConnectionLimit() int {
 	const limitDivisor = 8
-	connectionCount := uint64(maxAdminConnections)
+	return min(maxAdminConnections, readDescriptorLimit()/limitDivisor)
+}
+
+// readDescriptorLimit returns the number of files and sockets that the process may have open.
+func readDescriptorLimit() int {
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		connectionCount = min(connectionCount, limit.Cur/limitDivisor)
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
 	}
-	return int(connectionCount)
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // Gather implements prometheus.Gatherer for all metrics of the node.

@@ -193,7 +193,7 @@ func (n *Node) startGateway() error {
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
-		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
+		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {

@@ -118,6 +118,12 @@ func (s *Store) loadFingerprints(database *pebble.DB) error {
 	return errors.Join(err, iterator.Close())
 }
 
+// isInconclusive reports whether err says nothing about the contents of a table. A compaction can remove one at any
+// time, and trackingFS finds any other removal.
+func isInconclusive(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || IsDescriptorShortage(err)
+}
+
 // updateFingerprints stores those of the new tables, deletes those of the obsolete ones, and continues a pass that
 // finds an open table that was overwritten in place. Its commit bypasses the ledger, because no row depends on it.
 func (s *Store) updateFingerprints() error {
@@ -132,8 +138,7 @@ func (s *Store) updateFingerprints() error {
 	names := fs.uncheckedNames[:min(len(fs.uncheckedNames), maxRecheckedTableCount)]
 	fs.uncheckedNames = fs.uncheckedNames[len(names):]
 	for _, name := range names {
-		// A compaction can remove a table at any time. trackingFS finds any other removal.
-		if err := fs.checkTable(s.joinPath(databaseDirectory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := fs.checkTable(s.joinPath(databaseDirectory, name)); err != nil && !isInconclusive(err) {
 			return err
 		}
 	}
@@ -153,7 +158,7 @@ func (s *Store) updateFingerprints() error {
 		case readErr == nil:
 			fs.fingerprints.Store(name, fingerprint)
 			err = errors.Join(err, batch.Set([]byte(fingerprintKeyPrefix+name), binary.AppendUvarint(nil, fingerprint), nil))
-		case !errors.Is(readErr, os.ErrNotExist):
+		case !isInconclusive(readErr):
 			return readErr
 		}
 	}

@@ -7,6 +7,7 @@
 //  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
 //  4. A sync is acknowledged only if a restart would find its bytes. A change of any other file fails the store.
 //  5. A database with a table that was exchanged for another valid one is corrupt.
+//  6. A shortage of file descriptors delays an open store, and does not fail it.
 package pebblestore
 
 import (
@@ -61,6 +62,7 @@ type Store struct {
 	fingerprints  *fingerprintFS
 	tracking      *trackingFS
 	pinned        *pinnedFS
+	descriptors   *descriptorFS
 	options       *pebble.Options
 	database      *pebble.DB
 	failure       *failureLatch
@@ -94,7 +96,8 @@ func Open(config Config, initialize func(*Store) error) (*Store, error) {
 
 func openDatabase(config *Config, initialize func(*Store) error) (*Store, error) {
 	s := &Store{config: config, failure: newFailureLatch()}
-	s.pinned = &pinnedFS{FS: config.FS, failure: s.failure, lockPath: config.FS.PathJoin(config.Directory, databaseDirectory, "LOCK")}
+	s.descriptors = &descriptorFS{FS: config.FS, logger: config.Logger}
+	s.pinned = &pinnedFS{FS: s.descriptors, failure: s.failure, lockPath: config.FS.PathJoin(config.Directory, databaseDirectory, "LOCK")}
 	s.tracking = newTrackingFS(s.pinned, s.failure)
 	s.fingerprints = &fingerprintFS{FS: s.tracking}
 	s.fs = &failStopFS{FS: s.fingerprints, failure: s.failure}
@@ -320,6 +323,7 @@ func (s *Store) Close() error {
 
 // MonitorDrive checks the drive, and whether compactions keep up, until ctx ends.
 func (s *Store) MonitorDrive(ctx context.Context) {
+	s.descriptors.lifetime.Store(&ctx)
 	var tableChecks sync.WaitGroup // A slow read of a table must not delay the other checks.
 	defer tableChecks.Wait()
 	tableChecks.Go(func() {

@@ -42,6 +42,8 @@ type Options struct {
 	// MaxConnections is the number of open client connections above which new ones are refused.
 	// The default follows MemoryLimit.
 	MaxConnections int
+	// DescriptorLimit is that of the process, or zero. Connections get at most a third of it, whatever MaxConnections is.
+	DescriptorLimit int
 	// MemoryLimit is the memory of the node, in bytes. The default is 1 GiB.
 	MemoryLimit int64
 	// Recorder, if set, receives the completed requests while it is active.
@@ -58,20 +60,32 @@ type Options struct {
 	Flow *flow.Policy
 }
 
+// descriptorDivisor leaves file descriptors for the stores, the drives and the connections between nodes.
+const descriptorDivisor = 3
+
 // Server is the S3 endpoint of one gateway.
 type Server = http1.Server
+
+func computeMaxConnections(options Options, logger *slog.Logger) int {
+	defaultMaxConnections := max(int(cmp.Or(options.MemoryLimit, defaultMemoryLimit)/memoryPerConnection), minDefaultConnections)
+	maxConnections := cmp.Or(options.MaxConnections, defaultMaxConnections)
+	if share := options.DescriptorLimit / descriptorDivisor; share > 0 && share < maxConnections {
+		logger.Warn("the limit of file descriptors lowers s3.max_connections", "descriptor_limit", options.DescriptorLimit, "max_connections", share)
+		return share
+	}
+	return maxConnections
+}
 
 // NewServer returns a server that does nothing until Serve is called.
 func NewServer(options Options) *Server {
 	h := newHandler(options)
-	defaultMaxConnections := max(int(cmp.Or(options.MemoryLimit, defaultMemoryLimit)/memoryPerConnection), minDefaultConnections)
 	server := http1.NewServer(http1.Options{
 		Handler:           h,
 		WriteRefusal:      h.writeRefusal,
 		TLS:               options.TLS,
 		Logger:            h.logger,
 		Now:               h.now,
-		MaxConnections:    cmp.Or(options.MaxConnections, defaultMaxConnections),
+		MaxConnections:    computeMaxConnections(options, h.logger),
 		MaxHeadBytes:      maxRequestHeadBytes,
 		HeadTimeout:       requestHeadTimeout,
 		IdleTimeout:       idleConnectionTimeout,
