@@ -36,3 +36,11 @@ On real processes and ext4, restores with `cp -a` and with `rsync -a --delete` s
 ## Cost
 One field in a row that release 0.3.0 preserves, and two unsynced changes of an inode per store and second.
 A store that was moved by copying, or whose lock file was deleted, does not count for an election until it is confirmed. If that leaves fewer than six proved voters and five confirmed ones, the group needs `attest`.
+
+## Removed in 0.5.0
+The check had a cost that a model found on real processes: after a crash, an operator who deleted the stale `LOCK` files stopped the whole cluster until `attest`. So did a failing `statx`.
+Since [two sites prove no store](rollback-evidence.md#two-sites-prove-no-store), the first symptom above waits whether the copies are files or snapshots, so the birth time and the changes of the lock file are deleted.
+Moving the identity to another file was rejected, because it would keep a second mechanism that covers only some copies.
+
+The second symptom is back: a restore of all machines from simultaneous copies of their files serves the state of the copies, as snapshots always did. That is beyond the tolerated faults.
+`TestClusterRestartsUnaidedAfterHarmlessChangesOfItsFiles` fails on 0.4.0.

@@ -14,7 +14,7 @@ The first four are proved, but an election needs six.
 Open. Every rule that serves this run from the voters' disks returns old values in another run, which now waits:
 
 1. The nodes stop in the same way. The last site and one of the two voters are copied.
-2. The last five start, are [attested](../docs/operations.md#five-voters-left) truthfully, and commit a write.
+2. The last five start, are [attested](../docs/operations.md#a-group-waits-for-an-attestation) truthfully, and commit a write.
 3. The four copies are restored, and start with the first four voters. Only the missing voter has the write.
 
 The eight running voters have the same disks in both runs, whatever a clean stop writes, and the restore is within a site and a drive.

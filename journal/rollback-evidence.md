@@ -1,5 +1,7 @@
 # Proving that a store is current
 
+The rule of release 0.5.0 is under [Two sites prove no store](#two-sites-prove-no-store). The sections before it describe 0.3.0 and 0.4.0.
+
 ## Problem
 
 The restart protocol masks one rolled-back replica, but restores are correlated. With one site down, a second
@@ -129,9 +131,59 @@ The wrong answer of the first two pairs therefore has no fix that keeps the rest
 
 The search for restores within the bound found one that the evidence does distinguish, [a site and one more voter](bug-restored-site-and-voter-proved-each-other.md). It is fixed.
 
+## Two sites prove no store
+
+Release 0.4.0 waited in the third pair, and served old data in the first two, for the same fault. "A restored site loses nothing" and "two sites restart unaided" contradict each other, so 0.5.0 gives up the second.
+The plan was one sentence: a store is proved by witnesses in all three sites, or in two sites whose witnesses have kept running. With a site down, two voters had to be able to restart together.
+
+That plan assumes a majority of several witnesses in each site. Today's witnesses are the eight other voters, and a commit needs no majority of a site. A model (`internal/replication/proof/model_test.go`) therefore came first.
+It enumerates who ran together before the copies, who commits afterwards, and who is restored, up to a site and a machine: 89,485 scenarios in 0.1 s, with the production rule.
+
+| Rule | Scenarios that lose a commit, besides the limit below | Example |
+| --- | --- | --- |
+| Six voters that have restarted prove each other, as in 0.4.0 | 34,717 | The unwitnessed restore |
+| Seven do, which can be a majority of every site | 9,858 | A site commits with two other voters. It is restored, and those two are down. |
+| Eight do, or any four witnesses that have kept running | 3,665 | Two voters commit with the third site, are restored, and meet the four that were cut off. |
+| The same, but the four count only if the store had recorded a site as absent | 126 | The same, if the partition moves just after the copies |
+| The same, and the store promises to commit nothing that those four can miss | 0 | Chosen |
+| Only all nine | Not run | It would end the limit below, but one machine that does not survive a power loss would need an operator. |
+
+**The first guess was that running witnesses need no protocol.** They cannot have been restored, but they can have been cut off. One wrong proof is tolerated, so this is harmless for one restarted voter, and loses writes for two.
+The promise that the fourth pair had rejected closes it, and is much cheaper for two voters than for one. The store *pins* its five witnesses, and any two of them can release it. Two whole sites always contain two, so a partition can still move from one site to another.
+Only a quorum of exactly five stops, if three of its voters were absent until the other four failed.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who knows that a witness has kept running? | The witness: release 0.4.0 would not say, and one that had restarted could learn the counter from a store that is itself restored. | The store records the witnesses' run IDs, and only while it is current. |
+| When does a store pin? | Always: with eight pins it needs five peers, and a site plus a drive leaves four. | While it hears four or five. |
+| How is the promise kept? | A lease alone: the store would commit with the returning site for the second until the others time out. | It ignores the Raft messages of a returning peer until its pinned witnesses have reported a counter from after the change. |
+| What does it ignore? | Whole envelopes: a store whose pinned witnesses were replaced while it was down would never notice. | Only Raft messages. Five live peers besides four silent pins show such a replacement. |
+
+The record of absent peers stays. It makes the restore of a site and a machine safe unless the copies are from the very moment of a failure. The two rules by which a majority of the present voters sufficed are gone, and so are the [birth times](bug-copied-files-were-proved.md).
+
+One consequence was not foreseen. `attest --accept-data-loss` had relied on six witnesses to prove the stores of its new groups, and hung once contradicted witnesses no longer left enough. It now proves the stores that it abandons.
+A recovery without a site needs an attestation if a node restarts during it.
+
+About 40 tests had used a restart of two sites, most of them only to produce a fork. Those now prove or attest the stores falsely, and check the same things as before.
+
+## Snapshots of memory
+
+A process that resumes from a snapshot of its memory keeps its run ID, and the comparison accepted any counter of the present run.
+
+| Attempt | Result |
+| --- | --- |
+| The witness refuses a lower counter, and the store fails if a witness has a higher one than its own | `counter_test.go` finds that the resumed store overtakes the witness while it is cut off, as a restored store once did with a single counter. |
+| The store sends a silent witness no later counter, until that witness has reported its own | No miss and no false alarm in 8,631 states. It also works with witnesses of 0.4.0. |
+| Nothing more | If the original had restarted since the snapshot, the resumed run released the witness's later counter with its first heartbeat. A release now names the run that was checked. |
+| Keep the store, unproved, if its groups need it | Not built. A resumed leader writes other entries with the indexes and the term of the lost ones, and its log could win an election. The store is moved aside at once. |
+
+No test resumes a real virtual machine. The tests script the other side of the protocol.
+
 ## Limits
 
-- A witness that was already down, or failed within about 2 s, agrees with a copy unless the copy has recorded it as absent. Such a restore, and simultaneous copies of most
-  running voters beyond a site and a drive, look like a power loss. They are found only when an intact replica returns.
+- A site and a machine are restored, the commit was on five voters, and the fifth is unreachable: 832 scenarios of the model. The copies must be from the moment at which the other four failed, or from before an attestation of the five.
+  It looks like a power loss that one machine has not survived. Witnesses on storage nodes could end it, and the two remaining waits with five and eight voters.
+- The model has no lag, and assumes that the voters of a commit hear each other. In the code, witnesses lag by up to 2 s, and the longest log campaigns first.
+- Simultaneous copies of more than a site and a machine look like a power loss.
+- To voters that have heard nothing since the snapshot, a resumed machine looks like a paused one.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
-- The evidence protocol is tested, not model-checked.

@@ -356,7 +356,6 @@ func (s *Store) checkDrive() {
 	s.tracking.checkNextFiles()
 	if s.checkWAL() == nil {
 		s.measureSpace()
-		s.touchLockFile()
 	}
 }
 

@@ -244,7 +244,7 @@ func (c *Client) readMap(ctx context.Context) (*cluster.Map, error) {
 	defer cancel()
 	clusterMap, err := c.control.RefreshMap(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("control has no leader; if only five voters run, see 'tristore admin attest --help': %w", err)
+		return nil, fmt.Errorf("control has no leader; 'tristore admin health' names the remedy: %w", err)
 	}
 	return clusterMap, nil
 }

@@ -146,7 +146,7 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 		return report, err
 	}
 	fenceVersion := c.control.Map().Version
-	const step = "waiting until every range has a quorum and a placement group accepts writes; if a range has only five voters, see 'tristore admin attest --help'"
+	const step = "waiting until every range has a quorum and a placement group accepts writes; if this lasts, 'tristore admin health' names the remedy"
 	err = c.runStep(func() string { return step }, func() error { return c.waitUntilServing(ctx) })
 	if err != nil {
 		return report, err

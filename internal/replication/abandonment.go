@@ -44,6 +44,9 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 		if len(remaining) == 0 {
 			h.evidence.forgetRollback()
 		}
+		if h.isStoreAbandoned() {
+			return struct{}{}, h.attestEvidence() // The operator has accepted whatever the store has lost.
+		}
 		return struct{}{}, nil
 	})
 	return err

@@ -70,3 +70,16 @@ func TestRestoredCopyOfAbandonedStoreIsRolledBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptedLossContinuesWithoutASite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("key", "committed")
+		c.requireConvergence(rootGroupID)
+		c.Crash(c.ListNodeIDs()...)
+		c.Network.Isolate(listSiteNodes(2)...)
+		c.Start(c.ListNodeIDs()...)
+		c.requireNoLeader()
+		c.continueFrom(2, 1, listNodesOfSites(0, 1))
+		c.requireValue("key", "committed")
+	})
+}

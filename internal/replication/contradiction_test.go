@@ -14,9 +14,9 @@ import (
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// restoreWithoutWitness loses what write commits: site 0 is restored from copies that were taken at the
+// restoreSite loses what write commits: site 0 is restored from copies that were taken at the
 // instant at which site 2 failed, and runs with site 2. Site 1 is intact and cut off.
-func (c *testCluster) restoreWithoutWitness(write func()) {
+func (c *testCluster) restoreSite(write func()) {
 	time.Sleep(evidenceDelay)
 	c.Crash(listSiteNodes(2)...)
 	copies := c.copyDisks(listSiteNodes(0)...)
@@ -29,6 +29,12 @@ func (c *testCluster) restoreWithoutWitness(write func()) {
 	clear(c.leaderRuns) // The new history can repeat terms.
 	c.mutex.Unlock()
 	c.Start(listNodesOfSites(0, 2)...)
+}
+
+// restoreWithoutWitness continues after restoreSite, as if a fault beyond the tolerated ones had proved the stores.
+func (c *testCluster) restoreWithoutWitness(write func()) {
+	c.restoreSite(write)
+	c.proveStores(listNodesOfSites(0, 2)...)
 	c.put("key", "restored")
 	time.Sleep(evidenceDelay)
 }
@@ -46,7 +52,7 @@ func TestIntactReplicasDetectUnwitnessedRestore(t *testing.T) {
 	truncateLog := func(c *testCluster) {
 		c.putMany("new", 40, 2000)
 		c.Stop(listNodesOfSites(0, 2)...) // The term history must be durable.
-		c.Start(listNodesOfSites(0, 2)...)
+		c.startProved(listNodesOfSites(0, 2)...)
 		c.put("new", "value")
 	}
 	replaceVoters := func(c *testCluster) {

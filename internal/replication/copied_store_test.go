@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -21,10 +20,6 @@ type storeDirectories struct {
 
 func runClusterOnFilesystem(t *testing.T, test func(t *testing.T, c *testCluster, directories storeDirectories)) {
 	directories := storeDirectories{root: t.TempDir()}
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, directories.root, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		t.Skipf("the filesystem of %s reports no birth time", directories.root)
-	}
 	configure := func(nodeID uint32, config *replication.Config) {
 		config.FS, config.Directory = vfs.Default, directories.getPath(nodeID)
 	}
@@ -60,6 +55,7 @@ func TestCopiedFilesAreNotProvedByWitnesses(t *testing.T) {
 	runClusterOnFilesystem(t, func(_ *testing.T, c *testCluster, directories storeDirectories) {
 		restore := directories.copyStores(listSiteNodes(0)...)
 		c.Start(listNodesOfSites(0, 1)...)
+		c.attestStores(listNodesOfSites(0, 1)...)
 		c.put("committed", "new")
 		c.Stop(c.ListNodeIDs()...)
 		restore()
@@ -74,45 +70,21 @@ func TestCopiedFilesAreNotProvedByWitnesses(t *testing.T) {
 	})
 }
 
-func TestCopiedFilesAreProvedAgainOnceCurrent(t *testing.T) {
-	for name, makeCurrent := range map[string]func(*testCluster){
-		"confirmation": func(c *testCluster) { c.Start(listSiteNodes(1)...) },
-		"attestation":  func(c *testCluster) { c.attestStores(listSiteNodes(0)...) },
+func TestClusterRestartsUnaidedAfterHarmlessChangesOfItsFiles(t *testing.T) {
+	for name, changeStore := range map[string]func(directories storeDirectories, nodeID uint32){
+		"moved to another drive": func(directories storeDirectories, nodeID uint32) { directories.copyStores(nodeID)() },
+		"lock file deleted": func(directories storeDirectories, nodeID uint32) {
+			requireNoError(directories.t, os.Remove(filepath.Join(directories.getPath(nodeID), "database", "LOCK")))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runClusterOnFilesystem(t, func(_ *testing.T, c *testCluster, directories storeDirectories) {
-				directories.copyStores(listSiteNodes(0)...)()
-				c.Start(listNodesOfSites(0, 2)...)
-				makeCurrent(c)
-				c.requireConvergence(rootGroupID)
-				time.Sleep(evidenceDelay)
-				c.Stop(c.ListNodeIDs()...)
-				c.Start(listNodesOfSites(0, 2)...)
+				for _, nodeID := range c.ListNodeIDs() {
+					changeStore(directories, nodeID)
+				}
+				c.Start(c.ListNodeIDs()...)
 				c.requireValue("committed", "old")
 			})
 		})
 	}
-}
-
-func TestAcceptedLossContinuesFromCopiedFiles(t *testing.T) {
-	runClusterOnFilesystem(t, func(_ *testing.T, c *testCluster, directories storeDirectories) {
-		directories.copyStores(c.ListNodeIDs()...)()
-		c.Start(c.ListNodeIDs()...)
-		c.requireNoLeader()
-		c.continueFrom(8, 1, c.ListNodeIDs()[:8])
-		c.requireValue("committed", "old")
-	})
-}
-
-func TestRenameAndChangeOfModeAreNoCopy(t *testing.T) {
-	runClusterOnFilesystem(t, func(t *testing.T, c *testCluster, directories storeDirectories) {
-		for _, nodeID := range c.ListNodeIDs() {
-			path := directories.getPath(nodeID)
-			requireNoError(t, os.Chmod(filepath.Join(path, "database", "LOCK"), 0o600))
-			requireNoError(t, os.Rename(path, path+".moved"))
-			requireNoError(t, os.Rename(path+".moved", path))
-		}
-		c.Start(listNodesOfSites(0, 2)...)
-		c.requireValue("committed", "old")
-	})
 }

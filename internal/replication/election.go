@@ -100,7 +100,7 @@ func (r *replica) campaign() {
 	if r.isCampaignUrgent && r.role == raft.StatePreCandidate {
 		r.campaignTicks = campaignStaggerTicks // voters ignore a request until they suspect the leader too
 	}
-	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
+	if !r.canReachQuorum() {
 		r.campaignTicks += requestTimeoutTicks // handlePeerReturn shortens it
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -29,11 +30,11 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 //
 //   - Rolled back: it lacks a witnessed counter. It is moved aside if its groups can elect leaders
 //     without it. Otherwise it stays, unproved, so that no set of restored copies can empty a group.
-//   - Proved: enough witnesses agree; see isProvedByVoters. A peer that the store had recorded as
-//     absent is no witness, because it would agree with any copy that was taken during its absence.
+//   - Proved: enough witnesses agree, by one of the rules of package proof. They are voters in all
+//     three sites, or pinned witnesses that have kept running; see witnessPins.
 //   - Unproved: neither. Elections then assume that the store has forgotten entries.
 //
-// No witness proves a store whose files are a copy, because all that run may have missed its later syncs.
+// A process that resumes from a snapshot of its memory does not restart; see checkResumption.
 //
 // A store that is not proved becomes current once all its replicas are confirmed. Until then it only
 // adds to its durable record of absent peers and of a rollback, so a restart cannot prove it.
@@ -41,8 +42,6 @@ type evidence struct {
 	runNumber uint64
 	// initialAbandonmentRunID is state.AbandonmentRunId at the start of this run.
 	initialAbandonmentRunID uint64
-	// birthTime is that of the store's files in this run.
-	birthTime int64
 	// syncCount is the last count of this run that is durable. Only the log writer changes it.
 	syncCount atomic.Uint64
 	isProved  atomic.Bool
@@ -60,6 +59,8 @@ type evidence struct {
 	pendingFailure error
 	// lostRunIDs are the runs of the witnessed counters that the store lacks.
 	lostRunIDs []uint64
+
+	pins witnessPins
 
 	witnessState
 }
@@ -80,17 +81,6 @@ func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
 
 func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
 
-// isCopy reports whether the store's files were copied since it was last current.
-func (e *evidence) isCopy() bool { return e.state.BirthTime != 0 && e.state.BirthTime != e.birthTime }
-
-// recordBirthTime makes the present files the original ones.
-func (e *evidence) recordBirthTime() {
-	if e.state.BirthTime != e.birthTime {
-		e.state.BirthTime = e.birthTime
-		e.needsSync = true
-	}
-}
-
 // startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
 func (h *Host) startRun() error {
 	e := &h.evidence
@@ -110,11 +100,7 @@ func (h *Host) startRun() error {
 	e.hasCheckedDrives = h.config.DriveWitness == nil
 	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
-	if e.birthTime = h.store.ReadBirthTime(); e.isCopy() {
-		h.config.Logger.Warn("store is a copy, and is unproved until a leader confirms it or an operator attests it", "directory", h.config.Directory)
-	} else {
-		e.recordBirthTime()
-	}
+	e.pins = newWitnessPins(e.state.PinnedWitnesses)
 	return h.commitWithCounter(newBatch(h.store.database, nil))
 }
 
@@ -191,6 +177,7 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 	e.isProved.Store(false)
 	e.isFullyConfirmed = false
 	e.state.IsRolledBack = true
+	e.discardPins()
 	e.needsSync = true
 	if hasServed {
 		return counterContradictsAfterService
@@ -213,61 +200,31 @@ func (h *Host) evaluateEvidence() {
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && !e.state.IsRolledBack && !e.isCopy() && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
-		e.isProved.Store(slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByVoters))
+	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
+		e.isProved.Store(h.isProvedByPinnedWitnesses() || slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByAllSites))
 	}
 }
 
-// isProvedByVoters reports whether the voters of r prove the store. The counter covers all groups, so
-// the voters of any one suffice. Only those that were not recorded as absent count, the store included.
-//
-// Stores that were restored together agree with each other, so one that agrees must be independent of
-// this store: in another site, or intact, which means that it is current and has no recorded rollback.
-// Without an intact one, the restore or loss of a site and a drive must not explain all the answers.
-// In addition, one of these must hold:
-//
-//   - A majority agrees.
-//   - A majority of a quorum agrees, and one of them is intact.
-//   - All agree, except those whose nodes now have other stores. A wrong proof then takes the loss or the
-//     rollback of a whole quorum, which is more than a site and a drive.
-func (r *replica) isProvedByVoters() bool {
+// isProvedByAllSites reports whether the other voters of r prove the store. The counter covers all groups, so
+// the voters of any one suffice.
+func (r *replica) isProvedByAllSites() bool {
 	h := r.host
-	ownSite := r.descriptor.FindReplica(r.id).GetSite()
-	var voterCount, presentCount, agreeingCount, replacedCount int
-	var hasRemoteWitness, hasIntactWitness bool
-	// answerCounts holds, by site, the voters that agree or were replaced.
-	answerCounts, largestSiteCount := map[uint32]int{}, 0
+	var witnesses []proof.Witness
 	for _, member := range r.descriptor.Replicas {
-		if !election.IsIncomingVoter(member) {
+		if !election.IsIncomingVoter(member) || member.ReplicaId == r.id {
 			continue
 		}
-		voterCount++
-		if slices.Contains(h.evidence.state.AbsentNodeIds, member.NodeId) {
-			continue
-		}
-		presentCount++
+		witness := proof.Witness{Site: member.Site, WasAbsent: slices.Contains(h.evidence.state.AbsentNodeIds, member.NodeId)}
 		switch liveStoreID := h.findLiveStoreID(member.NodeId); {
-		case member.ReplicaId == r.id:
-			agreeingCount++
 		case h.evidence.comparisons[member.StoreId] == counterAgrees:
-			agreeingCount++
-			hasRemoteWitness = hasRemoteWitness || member.Site != ownSite
-			hasIntactWitness = hasIntactWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact)
+			witness.Answer = proof.Agrees
+			witness.IsIntact = liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact
 		case liveStoreID != 0 && liveStoreID != member.StoreId:
-			replacedCount++
-		default:
-			continue
+			witness.Answer = proof.Replaced
 		}
-		answerCounts[member.Site]++
-		largestSiteCount = max(largestSiteCount, answerCounts[member.Site])
+		witnesses = append(witnesses, witness)
 	}
-	hasIndependentWitness := hasIntactWitness || (hasRemoteWitness && agreeingCount+replacedCount > largestSiteCount+1)
-	quorumSize := voterCount/2 + 1
-	presentCount = max(presentCount, quorumSize)
-	hasEnoughWitnesses := agreeingCount > presentCount/2 ||
-		(hasIntactWitness && agreeingCount > quorumSize/2) ||
-		agreeingCount+replacedCount == presentCount
-	return agreeingCount == voterCount || (hasEnoughWitnesses && hasIndependentWitness)
+	return proof.IsProvedByAllSites(r.descriptor.FindReplica(r.id).GetSite(), witnesses)
 }
 
 // isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are
@@ -322,6 +279,7 @@ func (h *Host) attestEvidence() error {
 		return fmt.Errorf("%s %w, and may lack acknowledged writes", h.config.Name, ErrRolledBack)
 	}
 	h.evidence.isProved.Store(true)
+	h.evidence.discardPins()
 	return nil
 }
 
@@ -332,15 +290,12 @@ func (e *evidence) forgetRollback() {
 	e.state.MaskedRollbackRunNumber = 0
 	e.pendingFailure = nil
 	e.needsSync = true
-	e.recordBirthTime()
 }
 
 func (h *Host) tickEvidence() {
 	h.evaluateEvidence()
 	h.recordConfirmations()
-	if h.evidence.isCurrent() {
-		h.evidence.recordBirthTime()
-	}
 	h.recordAbsentPeers()
+	h.updatePins()
 	h.syncEvidence()
 }

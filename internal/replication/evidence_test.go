@@ -43,6 +43,18 @@ func (c *testCluster) requireNoLeader() {
 	}
 }
 
+// proveStores is for tests of what follows a proof, in states in which the witnesses give none.
+func (c *testCluster) proveStores(nodeIDs ...uint32) {
+	for _, nodeID := range nodeIDs {
+		c.Host(nodeID).ProveStore()
+	}
+}
+
+func (c *testCluster) startProved(nodeIDs ...uint32) {
+	c.Start(nodeIDs...)
+	c.proveStores(nodeIDs...)
+}
+
 func listNodesOfSites(first, second uint32) []uint32 {
 	return slices.Concat(listSiteNodes(first), listSiteNodes(second))
 }
@@ -246,7 +258,7 @@ func TestPowerLossesDuringRecoveryNeedNoAttestation(t *testing.T) {
 			time.Sleep(3 * evidenceDelay)
 			c.Crash(listSiteNodes(site)...)
 		}
-		survivors := listNodesOfSites(0, 2)
+		survivors := c.ListNodeIDs()[1:]
 		for uptime := 10 * time.Millisecond; uptime < 2*evidenceDelay; uptime *= 2 {
 			c.Start(survivors...)
 			time.Sleep(uptime)
@@ -274,7 +286,8 @@ func TestReturnedAndNewVotersBecomeWitnesses(t *testing.T) {
 				c.requireConvergence(rootGroupID)
 				time.Sleep(evidenceDelay)
 				c.Crash(c.ListNodeIDs()...)
-				c.Start(slices.DeleteFunc(c.ListNodeIDs(), func(nodeID uint32) bool { return replicationtest.GetSite(nodeID) == 1 })...)
+				c.emptyDisks(2, 5, 8, 11, 14, 17) // Site 0 then has independent witnesses only in site 2.
+				c.Start(c.ListNodeIDs()...)
 				c.requireValue("key", "committed")
 			})
 		})
@@ -312,20 +325,6 @@ func (c *testCluster) emptyDisks(nodeIDs ...uint32) {
 	for _, nodeID := range nodeIDs {
 		c.ReplaceDisk(nodeID, vfs.NewCrashableMem())
 	}
-}
-
-// Site 2 was absent and site 0 is gone, so the only witnesses of the restarted voters are in their own site.
-func TestRunningWitnessProvesStoresOfItsSite(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		c.Crash(listSiteNodes(2)...)
-		time.Sleep(evidenceDelay)
-		c.put("key", "committed")
-		c.Crash(listSiteNodes(0)...)
-		c.Crash(2, 5)
-		c.Start(2, 5)
-		c.Start(listSiteNodes(2)...)
-		c.requireValue("key", "committed")
-	})
 }
 
 // The last quorum consists of site 0, which loses its disks, and of voters of both other sites.
@@ -381,7 +380,8 @@ func TestProvedWitnessProvesStoreOfItsSite(t *testing.T) {
 		c.put("key", "committed")
 		time.Sleep(evidenceDelay)
 		c.Crash(c.ListNodeIDs()...)
-		c.Start(listNodesOfSites(0, 1)...)
+		c.emptyDisks(listSiteNodes(2)...)
+		c.Start(c.ListNodeIDs()...)
 		c.requireValue("key", "committed")
 	})
 }
@@ -407,6 +407,7 @@ func TestRefilledStoreDoesNotProveStoresRestoredWithIt(t *testing.T) {
 	})
 }
 
+// The pins forbid the commit of node 5, unless an operator attests it.
 // The running voters cannot distinguish this from TestSurvivorRestartsWhileASiteAndAVoterAreDown.
 func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
@@ -419,6 +420,7 @@ func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
 		disk := c.CopyDisk(5)
 		c.Network.Heal()
 		c.Network.Partition(survivors, append(absent, 5))
+		c.attestStores(5)
 		c.put("committed", "new")
 		c.Crash(absent...)
 		c.ReplaceDisk(5, disk)
@@ -432,7 +434,7 @@ func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
 	})
 }
 
-// The running voters cannot distinguish this from TestTwoIntactSitesServeAfterStaggeredCrashes.
+// The running voters cannot distinguish this from the staggered crashes of TestTwoSitesWaitForTheThirdOrAnAttestation.
 func TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.put("committed", "old")
@@ -441,10 +443,10 @@ func TestConfirmedSiteThatWasAbsentDoesNotProveARestoredSite(t *testing.T) {
 		time.Sleep(2 * evidenceDelay)
 		c.Crash(listSiteNodes(1)...)
 		copies := c.copyDisks(listSiteNodes(1)...)
-		c.Start(listSiteNodes(0)...)
+		c.startProved(listSiteNodes(0)...)
 		c.requireConvergence(rootGroupID)
 		c.Network.Partition(listSiteNodes(0), listNodesOfSites(1, 2))
-		c.Start(listSiteNodes(1)...)
+		c.startProved(listSiteNodes(1)...)
 		c.put("committed", "new")
 		c.Crash(listSiteNodes(2)...)
 		for nodeID, disk := range copies {
@@ -528,4 +530,74 @@ func TestLastVoterOrAttestationRestoresServiceAfterSequentialStop(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "old")
+		c.restoreSite(func() {
+			c.put("committed", "new")
+			c.Crash(listSiteNodes(1)...)
+		})
+		c.requireNoLeader()
+		c.Network.Heal()
+		c.Start(listSiteNodes(1)...)
+		c.requireValue("committed", "new")
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+// In each case sites 0 and 1 run, and one of them may have committed with site 2 and been restored.
+func TestTwoSitesWaitForTheThirdOrAnAttestation(t *testing.T) {
+	running, missing := listNodesOfSites(0, 1), listSiteNodes(2)
+	for outageName, causeOutage := range map[string]func(*testCluster){
+		"power loss":        func(c *testCluster) { c.Crash(c.ListNodeIDs()...) },
+		"power loss of two": func(c *testCluster) { c.Crash(listNodesOfSites(1, 2)...) },
+		"restart of a site": func(c *testCluster) {
+			c.stopSequentially(missing...)
+			time.Sleep(evidenceDelay)
+			c.Crash(listSiteNodes(1)...)
+		},
+		"staggered crashes": func(c *testCluster) {
+			c.Crash(listSiteNodes(1)...)
+			time.Sleep(2 * evidenceDelay)
+			c.Crash(missing...)
+		},
+	} {
+		for remedyName, applyRemedy := range map[string]func(*testCluster){
+			"third site":  func(c *testCluster) { c.Start(missing...) },
+			"attestation": func(c *testCluster) { c.attestStores(running...) },
+		} {
+			t.Run(outageName+", "+remedyName, func(t *testing.T) {
+				runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+					c.put("committed", "a")
+					time.Sleep(evidenceDelay)
+					causeOutage(c)
+					time.Sleep(evidenceDelay)
+					c.Start(running...)
+					c.requireNoLeader()
+					applyRemedy(c)
+					requireWithin(t, 4*time.Second, func() { c.requireValue("committed", "a") })
+					c.requireConvergence(rootGroupID)
+				})
+			})
+		}
+	}
+}
+
+// The copies were taken at the instant at which the four voters failed, so they have recorded none as absent.
+func TestSevenVotersDoNotProveARestoredSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "old")
+		time.Sleep(evidenceDelay)
+		c.Crash(5, 8, 6, 9)
+		copies := c.copyDisks(listSiteNodes(0)...)
+		c.put("committed", "new")
+		time.Sleep(evidenceDelay)
+		c.crashAndRestore(copies)
+		c.Start(1, 4, 7, 5, 8, 6, 9)
+		c.requireNoLeader()
+		c.Start(2, 3)
+		c.requireValue("committed", "new")
+	})
 }

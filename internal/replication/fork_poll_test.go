@@ -70,7 +70,7 @@ func TestMinorityWithOtherReplicaIDsIsContradicted(t *testing.T) {
 					clear(c.leaderRuns)
 					c.mutex.Unlock()
 					c.setDesiredVoters(1, 2, 3, 4, 5, 6, 7, 8, 9)
-					c.Start(majority...)
+					c.startProved(majority...)
 					c.put("key", "restored")
 					time.Sleep(evidenceDelay)
 					c.Network.Heal()
@@ -146,7 +146,7 @@ func TestRemovalOfTheMajorityByALostHistoryIsAContradictionAndDeletesNoRows(t *t
 		c.mutex.Lock()
 		clear(c.leaderRuns)
 		c.mutex.Unlock()
-		c.Start(majority...)
+		c.startProved(majority...)
 		c.put("key", "restored")
 		time.Sleep(evidenceDelay)
 		countRows := func() (rowCounts []int) {

@@ -23,23 +23,6 @@ func TestSurvivorRestartsWhileASiteAndAVoterAreDown(t *testing.T) {
 	})
 }
 
-// Site 1 has recorded site 0 as absent, so it does not accept those voters as witnesses, although they are confirmed.
-func TestTwoIntactSitesServeAfterStaggeredCrashes(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
-	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
-		c.put("committed", "a")
-		time.Sleep(evidenceDelay)
-		c.Crash(listSiteNodes(0)...)
-		time.Sleep(2 * evidenceDelay)
-		c.Crash(listSiteNodes(1)...)
-		c.Start(listSiteNodes(0)...)
-		c.requireConvergence(rootGroupID)
-		c.Crash(listSiteNodes(2)...)
-		c.Start(listSiteNodes(1)...)
-		c.requireValue("committed", "a")
-	})
-}
-
 // The last quorum was a site and two voters. Without one of the two, the rest is a site and a drive.
 func TestEightVotersServeAfterSequentialStop(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
@@ -48,15 +31,5 @@ func TestEightVotersServeAfterSequentialStop(t *testing.T) {
 		c.stopSequentially(3, 6, 9, 2, 5, 8, 1, 4, 7)
 		c.Start(1, 2, 3, 4, 5, 6, 7, 9)
 		c.requireValue("committed", "a")
-	})
-}
-
-// A copy of a disk in memory has no birth time, so it stands for a snapshot.
-func TestUnwitnessedRestoreServesNoOldValue(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "committed" has value "old", expected "new"`})
-	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
-		c.put("committed", "old")
-		c.restoreWithoutWitness(func() { c.put("committed", "new") })
-		c.requireValue("committed", "new")
 	})
 }

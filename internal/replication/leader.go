@@ -62,7 +62,7 @@ func (l *leaderState) getFollower(replicaID uint64) *followerState {
 // tickLeader reports whether the leader must stay awake. It becomes quiescent once every live
 // follower has the whole log and knows that it is committed.
 func (r *replica) tickLeader() bool {
-	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
+	if !r.canReachQuorum() {
 		r.stepDown()
 		return true
 	}

@@ -112,6 +112,9 @@ func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
 		if written := writes[i].written; written != nil {
 			close(written)
 		}
+		if evidence := writes[i].evidence; evidence != nil {
+			h.recordDurableReplacement(evidence.replacedPins)
+		}
 		r := writes[i].replica
 		if r == nil {
 			continue

@@ -194,6 +194,10 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if p == nil {
 		return
 	}
+	if h.isFromResumedProcess(p, envelope) {
+		h.refuseEnvelope(p, envelope)
+		return
+	}
 	h.slowness.RecordEnvelope(time.Since(h.startTime))
 	if envelope.IsPing {
 		h.markUrgentOutput(p)
@@ -211,8 +215,11 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if slices.ContainsFunc(envelope.Messages, func(message *pb.Message) bool { return len(message.Entries) > 0 }) {
 		p.awaitsAcknowledgment = true
 	}
+	ignoresRaft := h.ignoresRaftMessages(nodeID)
 	for _, message := range envelope.Messages {
-		h.routeMessage(nodeID, message)
+		if !ignoresRaft || message.Kind != pb.MessageKind_KIND_RAFT {
+			h.routeMessage(nodeID, message)
+		}
 	}
 	if envelope.Sequence != p.lastSequence+1 {
 		// A leader repeats what a member needs, but nobody repeats the news that a quiescent replica
@@ -280,7 +287,7 @@ func (h *Host) sendEnvelope(p *peer) {
 	p.lastSendTime = time.Now()
 	p.awaitsAcknowledgment = false
 	p.outbox.Sequence++
-	p.outbox.SyncCount = h.evidence.syncCount.Load()
+	p.outbox.SyncCount = h.discloseSyncCount(p)
 	// An envelope that cannot be sent is lost like one that the network drops.
 	if h.logStallTicks < diskStallTicks && h.Err() == nil &&
 		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAllNodesLosePowerAndRestartUnaided(t *testing.T) {
-	for name, absentNodeIDs := range map[string][]uint32{"three sites": nil, "one site gone": listSiteNodes(0)} {
+	for name, absentNodeIDs := range map[string][]uint32{"three sites": nil, "one voter gone": {1}} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 				c.split(rootGroupID, makeChild(2, "m", 2))
@@ -79,7 +79,7 @@ func TestCommittedEntrySurvivesSiteLossAndRollback(t *testing.T) {
 		c.Crash(listSiteNodes(0)...)
 		c.Network.Isolate(2)
 		c.ReplaceDisk(5, oldDisk)
-		c.Start(3, 5, 6, 8, 9)
+		c.startProved(3, 5, 6, 8, 9)
 		time.Sleep(8 * time.Second)
 		requireEqual(t, "leader", c.FindLeader(rootGroupID), 0)
 		c.Network.Heal()

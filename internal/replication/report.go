@@ -67,7 +67,7 @@ func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 		return pb.UnreadyReplicas_DIVERGED
 	case !isPublished:
 		return pb.UnreadyReplicas_REFILLING
-	case !r.election.IsConfirmed():
+	case !r.election.IsConfirmed() || r.host.isSuspended():
 		return pb.UnreadyReplicas_UNCONFIRMED
 	case !status.IsVerified:
 		return pb.UnreadyReplicas_UNVERIFIED

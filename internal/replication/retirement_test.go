@@ -129,7 +129,7 @@ func TestRemovedParentDoesNotBlockQuorumOfItsChild(t *testing.T) {
 				requireNoError(t, c.Host(leaderNodeID).SetCell(t.Context(), c.getStatus(leaderNodeID, rootGroupID).Descriptor, 1))
 				c.requireConvergence(rootGroupID)
 				c.Crash(listSiteNodes(2)...)
-				c.Start(laggingNodeIDs...)
+				c.startProved(laggingNodeIDs...)
 				c.requireValue("z", "after")
 				c.requireConvergence(rootGroupID, 2)
 			})

@@ -210,7 +210,7 @@ func TestLeaderlessChildSendsSnapshotsToItsVoters(t *testing.T) {
 		c.putMany("a", 10, 500)
 		time.Sleep(time.Second)
 		c.Crash(listSiteNodes(0)...)
-		c.Start(listSiteNodes(2)...)
+		c.startProved(listSiteNodes(2)...)
 		c.requireValue("z", "child")
 		c.requireConvergence(rootGroupID, 2)
 	})

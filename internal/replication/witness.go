@@ -6,6 +6,7 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -32,13 +33,17 @@ type witnessState struct {
 	// peerCounters and unwrittenCounters are indexed by store ID. Their values are immutable.
 	peerCounters      map[uint64]*pb.SyncCounter
 	unwrittenCounters map[uint64]*pb.SyncCounter
+	// disclosures are indexed by node ID. They outlive the state of a silent peer.
+	disclosures map[uint32]proof.Disclosure
 	// needsSync requests a synced write of the evidence at the next tick.
 	needsSync      bool
 	isWritingDrive bool
 }
 
 func newWitnessState() witnessState {
-	return witnessState{peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}}
+	return witnessState{
+		peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}, disclosures: map[uint32]proof.Disclosure{},
+	}
 }
 
 // peerEvidence is what a live peer has last reported.
@@ -46,7 +51,10 @@ type peerEvidence struct {
 	isCurrent              bool
 	isIntact               bool
 	hasServedAfterRollback bool
-	witnessedSyncCount     uint64
+	// isChecked is set once the peer has reported which counter of this store it remembers. That is of witnessedRunID.
+	isChecked          bool
+	witnessedRunID     uint64
+	witnessedSyncCount uint64
 	// witnessedTick is when witnessedSyncCount changed, or when the peer became live.
 	witnessedTick uint64
 }
@@ -56,6 +64,8 @@ type evidenceWrite struct {
 	// state is written, and synced, unless it is nil.
 	state        *pb.EvidenceState
 	peerCounters map[uint64]*pb.SyncCounter
+	// replacedPins are those that state no longer holds. Only the event loop uses them.
+	replacedPins []*pinSet
 }
 
 func (w *evidenceWrite) addRows(batch *Batch) {
@@ -70,9 +80,12 @@ func (w *evidenceWrite) addRows(batch *Batch) {
 func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
 	e := &h.evidence
 	comparison := e.comparisons[p.storeID]
+	counter := h.makeSyncCounter()
+	counter.SyncCount = h.discloseSyncCount(p)
 	return &pb.Evidence{
-		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
-		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
+		Counter: counter, WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
+		ReleasesCounter:        p.isChecked && !e.state.IsRolledBack,
+		ReleasedRunId:          p.witnessedRunID,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
 		IsCurrent:              e.isCurrent() && !h.isStoreAbandoned(), // A peer counts on a current store for an election.
 		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
@@ -87,6 +100,9 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	}
 	p.isIntact = message.IsIntact
 	witnessed := message.WitnessedCounter
+	failStoreOnError(h.checkResumption(p, witnessed))
+	p.isChecked = true
+	p.witnessedRunID = witnessed.GetRunId()
 	if p.witnessedSyncCount != witnessed.GetSyncCount() {
 		p.witnessedSyncCount = witnessed.GetSyncCount()
 		p.witnessedTick = h.tickCount
@@ -107,7 +123,9 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	}
 	// While a log is protected the counter stays, so that a restart of this store protects the log again.
 	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasProtectedLog)
-	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetRunId() != p.runID {
+	knownRunID := e.peerCounters[p.storeID].GetRunId()
+	isReleased := message.ReleasesCounter && (message.ReleasedRunId == knownRunID || message.ReleasedRunId == 0)
+	if isReleased && !isRetained && knownRunID != p.runID {
 		h.rememberCounter(message.Counter)
 		e.needsSync = true
 	}
@@ -186,7 +204,11 @@ func (h *Host) attachEvidence() {
 }
 
 func (h *Host) submitEvidence(state *pb.EvidenceState) {
-	h.logWrites = append(h.logWrites, logWrite{evidence: &evidenceWrite{state: state, peerCounters: h.evidence.unwrittenCounters}})
+	write := &evidenceWrite{state: state, peerCounters: h.evidence.unwrittenCounters}
+	if state != nil {
+		write.replacedPins = h.evidence.pins.listReplaced()
+	}
+	h.logWrites = append(h.logWrites, logWrite{evidence: write})
 	h.evidence.unwrittenCounters = map[uint64]*pb.SyncCounter{}
 }
 

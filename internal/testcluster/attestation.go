@@ -71,7 +71,9 @@ func (c *Cluster) FindAttestation(status adminapi.Status, err error) (indexes []
 // FollowAttestationRemedy waits until health names an attest command, runs it once, and returns its nodes.
 func (c *Cluster) FollowAttestationRemedy() (indexes []int) {
 	c.t.Helper()
-	controlIndexes := slices.DeleteFunc(c.ListNodes(), func(index int) bool { return !c.Config.Nodes[index].HasRole(config.RoleControl) })
+	controlIndexes := slices.DeleteFunc(c.ListNodes(), func(index int) bool {
+		return c.Node(index) == nil || !c.Config.Nodes[index].HasRole(config.RoleControl)
+	})
 	c.WaitUntil(func() error {
 		status, err := adminapi.GetStatus.Call(c.t.Context(), c.NewAdminClient(controlIndexes...), adminapi.Empty{})
 		if indexes = c.FindAttestation(status, err); indexes == nil {

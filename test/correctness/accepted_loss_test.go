@@ -223,6 +223,7 @@ func TestAcceptedLossContinuesFromAContradictedMajority(t *testing.T) {
 		f.crashAndRestore(copies)
 		majority := slices.Concat(f.ListSite(0), f.ListSite(2))
 		f.Start(majority...)
+		f.Attest(majority...) // The attestation is false.
 		f.waitUntilReadable(kept)
 		kept = append(kept, f.putObjects(0, "later", 3)...)
 
@@ -230,6 +231,7 @@ func TestAcceptedLossContinuesFromAContradictedMajority(t *testing.T) {
 		f.Kill(stopped...)
 		time.Sleep(15 * time.Second)
 		f.Start(intact...)
+		f.Attest(intact...)
 		f.WaitUntil(func() error {
 			for _, nodeIndex := range majority[:4] {
 				if statuses := f.findHost(nodeIndex, node.IndexStoreDirectory).ListReplicas(); !statuses[0].IsContradicted {

@@ -100,6 +100,7 @@ func TestClusterTimeFollowsAllClocksBackOnlyAtAReset(t *testing.T) {
 		f.Crash(f.ListNodes()...)
 		survivors := slices.Concat(f.ListSite(0), f.ListSite(1))
 		f.Start(survivors...)
+		f.Attest(survivors...)
 		time.Sleep(30 * time.Second)
 		f.requireClusterTime(0, time.Second)
 		followOffsets(survivors)

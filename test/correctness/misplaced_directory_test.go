@@ -92,6 +92,10 @@ func TestSeveralForeignIndexDirectoriesFailAloneAndUnchanged(t *testing.T) {
 			f.ReplaceDisks(nodeIndex, testcluster.Disks{Index: disks.Index})
 		}
 		f.Start(f.ListNodes()...)
+		// Six restarted voters do not prove each other.
+		if attested := f.FollowAttestationRemedy(); len(attested) != 6 || attested[0] < len(foreignDisks) {
+			t.Fatalf("health named the nodes %v, expected the six voters with their own directories", attested)
+		}
 		for nodeIndex, disks := range foreignDisks {
 			f.waitForStoreFailures(nodeIndex, "belongs to cluster")
 			f.requireIntactObjects(nodeIndex, keys)

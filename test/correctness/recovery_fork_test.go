@@ -53,6 +53,7 @@ func newIndexFork(t *testing.T, beforeWrites func(f *fixture)) *indexFork {
 	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
 	f.Kill(others...) // They have cached the routes of the discarded history.
 	f.Start(slices.Concat(others, f.majority)...)
+	f.Attest(f.majority...) // The attestation is false.
 	f.waitUntilReadable(sharedKeys)
 	f.absentKeys = append(f.absentKeys, f.deleteKeys(sharedKeys[1:])...)
 	f.presentKeys = append(f.putObjects(0, "kept", 1), sharedKeys[0])

@@ -362,6 +362,7 @@ func forkIndex(t *testing.T) (f *fixture, voters []int, kept, absent []string) {
 	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
 	f.Kill(others...) // They have cached the routes of the later ranges.
 	f.Start(slices.Concat(others, majority)...)
+	f.Attest(majority...) // The attestation is false.
 	f.waitUntilReadable(deleted)
 	f.deleteKeys(deleted)
 	kept = f.putObjects(0, "kept", 1)
@@ -436,6 +437,7 @@ func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Re
 	createBuckets(1, 50)
 	f.crashAndRestore(copies)
 	f.Start(slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })...)
+	f.Attest(slices.Concat(listVoters(0), listVoters(2))...) // The attestation is false.
 	time.Sleep(maxLostWrites)
 	_, err := f.Node(gatewayIndex).Control.CreateBucket(ctx, "kept", "alice")
 	requireNoError(t, err)

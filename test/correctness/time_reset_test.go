@@ -134,6 +134,7 @@ func TestSitesThatDisagreeAndAreBothBehindReviveNoURL(t *testing.T) {
 		siteOffsets[0].Store(int64(-5 * time.Minute))
 		siteOffsets[1].Store(int64(-10 * time.Minute))
 		f.Start(slices.Concat(f.ListSite(0), f.ListSite(1))...)
+		f.Attest(slices.Concat(f.ListSite(0), f.ListSite(1))...)
 		time.Sleep(30 * time.Second)
 		if status := f.sendPresignedGet(0, signingTime); status != http.StatusServiceUnavailable {
 			t.Errorf("the expired URL got %d, expected 503", status)

@@ -22,6 +22,7 @@ func newFixtureWithoutClusterTime(t *testing.T) *fixture {
 	f.Crash(f.ListNodes()...)
 	siteOffsets[0].Store(int64(-2 * time.Hour))
 	f.Start(slices.Concat(f.ListSite(0), f.ListSite(1))...)
+	f.Attest(slices.Concat(f.ListSite(0), f.ListSite(1))...)
 	time.Sleep(time.Minute)
 	return f
 }

@@ -60,7 +60,7 @@ func TestForeignDirectoryFailsAlone(t *testing.T) {
 func TestUnmountedIndexDrivesReturnOneByOne(t *testing.T) {
 	skipUnlessFullSize(t)
 	c, running := startMetadataScenario(t)
-	const suffix = ".unmounted" // A rename keeps the files, as a mount does. A store would recognize copies of them.
+	const suffix = ".unmounted"
 	c.restartNodes(c.members, func() {
 		for _, m := range c.members {
 			c.requireSuccess(os.Rename(m.IndexDirectory, m.IndexDirectory+suffix))

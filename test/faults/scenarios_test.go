@@ -88,6 +88,7 @@ func TestKillAllNodesAndRestartTwoSites(t *testing.T) {
 	c.stopNodes(syscall.SIGKILL, c.members...)
 	running.stop()
 	c.startNodes(c.selectOthers(c.selectSite(0))...)
+	c.runPrintedAttestation()
 	c.verifyHistory()
 }
 
@@ -176,6 +177,7 @@ func TestWritesOfAnOutageSurviveAnotherSiteAndDrive(t *testing.T) {
 		t.Error("no write was acknowledged during the outage")
 	}
 	c.startNodes(c.selectSite(0)...)
+	c.runPrintedAttestation()
 	c.verifyHistory()
 }
 

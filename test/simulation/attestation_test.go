@@ -100,8 +100,8 @@ func (s *simulation) findCurrentStores() map[uint64]bool {
 }
 
 // recoverAndAttest follows the runbooks for a loss of index disks. The recovery restores the groups without a quorum.
-// It waits for those that have exactly five voters left, whose restarted stores the operator attests.
-// A group with six or more must resume unaided.
+// It waits for those that have exactly five voters left, and for those that lack a site and have a restarted voter. The
+// operator attests their restarted stores. A group with six or more voters in three sites must resume unaided.
 func (s *simulation) recoverAndAttest(isCurrentStore map[uint64]bool) error {
 	var attestations sync.WaitGroup
 	ctx, cancel := context.WithCancel(s.t.Context())
@@ -110,24 +110,38 @@ func (s *simulation) recoverAndAttest(isCurrentStore map[uint64]bool) error {
 	attestations.Go(func() {
 		for timing.Sleep(ctx, attestationDelay) {
 			for _, role := range replicatedRoles {
-				s.attestLastFiveVoters(role, isCurrentStore)
+				s.attestWaitingVoters(role, isCurrentStore)
 			}
 		}
 	})
 	return s.recoverMetadata(3 * time.Minute)
 }
 
-func (s *simulation) attestLastFiveVoters(role config.Role, isCurrentStore map[uint64]bool) {
+func (s *simulation) attestWaitingVoters(role config.Role, isCurrentStore map[uint64]bool) {
 	hosts, _ := listHosts(s.cluster, role)
 	needsAttestation := func(status replication.ReplicaStatus) bool {
-		return !status.IsConfirmed && len(listSurvivingVoters(hosts, status.Descriptor)) == quorumSize
+		return !status.IsConfirmed && (len(listSurvivingVoters(hosts, status.Descriptor)) == quorumSize || s.hasRestartedVoterWithoutASite(hosts, status.Descriptor))
 	}
 	for nodeID, host := range hosts {
-		if isCurrentStore[host.StoreID()] && slices.ContainsFunc(host.ListReplicas(), needsAttestation) {
+		// A store that isCurrentStore lacks was created after the loss, and no copy of it exists.
+		if isCurrent, isKnown := isCurrentStore[host.StoreID()]; (isCurrent || !isKnown) && slices.ContainsFunc(host.ListReplicas(), needsAttestation) {
 			replicaCount, err := host.AttestStore()
-			logEvent(s.t, "attest the %s store of node %d, one of five voters: %d replicas, error %v", role, nodeID, replicaCount, err)
+			logEvent(s.t, "attest the %s store of node %d during a recovery: %d replicas, error %v", role, nodeID, replicaCount, err)
 		}
 	}
+}
+
+// hasRestartedVoterWithoutASite reports whether a site of descriptor is stopped, and another voter's node has restarted since the loss.
+func (s *simulation) hasRestartedVoterWithoutASite(hosts map[uint32]*replication.Host, descriptor *replication.Descriptor) bool {
+	stoppedCount, hasRestartedVoter := 0, false
+	for _, nodeID := range descriptor.VoterNodeIDs() {
+		if hosts[nodeID] == nil {
+			stoppedCount++
+		} else if slices.Contains(s.restartedDuringRecovery, s.findNodeIndex(nodeID)) {
+			hasRestartedVoter = true
+		}
+	}
+	return hasRestartedVoter && stoppedCount >= placement.VotersPerSite
 }
 
 // After a power loss of all nodes, control has four voters left, and the index has five.

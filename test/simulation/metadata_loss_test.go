@@ -50,6 +50,7 @@ func (s *simulation) loseIndexDisks(wiped, stopped []int) {
 	s.cluster.Crash(stopped...)
 	s.cluster.WipeIndexDisks(wiped...)
 	s.addLossWindow()
+	s.restartedDuringRecovery = nil
 	s.cluster.Start(s.plan.listOtherNodes(stopped)...)
 }
 
@@ -76,6 +77,7 @@ func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
 		restarted := choose(random, s.plan.listOtherNodes(stopped)...)
 		s.cluster.Crash(restarted)
 		s.cluster.Start(restarted)
+		s.restartedDuringRecovery = []int{restarted}
 	}
 	requireNoError(s.t, s.recoverAndAttest(currentStores))
 	s.cluster.Start(stopped...)

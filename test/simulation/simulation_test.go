@@ -62,6 +62,8 @@ type simulation struct {
 	statusRecoveryPoint int64
 	// missingEvidenceStart is zero unless the last status had EVIDENCE_MISSING.
 	missingEvidenceStart time.Time
+	// restartedDuringRecovery lists the nodes that have restarted between the last loss of index disks and its recovery.
+	restartedDuringRecovery []int
 	// lastInterventionTime is that of the operator's last attestation.
 	lastInterventionTime time.Time
 }

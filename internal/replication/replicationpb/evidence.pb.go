@@ -118,11 +118,11 @@ type EvidenceState struct {
 	AbandonmentRunId uint64 `protobuf:"fixed64,51,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
 	// The store lacks a counter of that run or a later one, so no operator has accepted its rollback.
 	IsRolledBackAfterAbandonment bool `protobuf:"varint,52,opt,name=is_rolled_back_after_abandonment,json=isRolledBackAfterAbandonment,proto3" json:"is_rolled_back_after_abandonment,omitempty"`
-	// The birth time of the lock file when the store was last current, in Unix nanoseconds; 0 if unknown.
-	// Only this store reads it, and release 0.3.0 preserves it.
-	BirthTime     int64 `protobuf:"varint,53,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The four or five peers that followed the store's sync counter, if no others did. Only this store reads it, and
+	// release 0.4.0 preserves it.
+	PinnedWitnesses []*PinnedWitness `protobuf:"bytes,54,rep,name=pinned_witnesses,json=pinnedWitnesses,proto3" json:"pinned_witnesses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -204,9 +204,62 @@ func (x *EvidenceState) GetIsRolledBackAfterAbandonment() bool {
 	return false
 }
 
-func (x *EvidenceState) GetBirthTime() int64 {
+func (x *EvidenceState) GetPinnedWitnesses() []*PinnedWitness {
 	if x != nil {
-		return x.BirthTime
+		return x.PinnedWitnesses
+	}
+	return nil
+}
+
+// PinnedWitness is one run of a peer's store.
+type PinnedWitness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RunId         uint64                 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedWitness) Reset() {
+	*x = PinnedWitness{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedWitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedWitness) ProtoMessage() {}
+
+func (x *PinnedWitness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedWitness.ProtoReflect.Descriptor instead.
+func (*PinnedWitness) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PinnedWitness) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PinnedWitness) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
 	}
 	return 0
 }
@@ -227,14 +280,16 @@ type Evidence struct {
 	// The sender is proved, or all its replicas are confirmed.
 	IsCurrent bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// The sender is current and was never found to be rolled back, so it has lost no witnessed counter.
-	IsIntact      bool `protobuf:"varint,7,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	IsIntact bool `protobuf:"varint,7,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// With releases_counter: the run of the counter that the sender has checked. Release 0.4.0 sends 0, which releases any.
+	ReleasedRunId uint64 `protobuf:"fixed64,8,opt,name=released_run_id,json=releasedRunId,proto3" json:"released_run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[2]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +301,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[2]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +314,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{2}
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Evidence) GetCounter() *SyncCounter {
@@ -311,6 +366,13 @@ func (x *Evidence) GetIsIntact() bool {
 	return false
 }
 
+func (x *Evidence) GetReleasedRunId() uint64 {
+	if x != nil {
+		return x.ReleasedRunId
+	}
+	return 0
+}
+
 var File_internal_replication_replicationpb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
@@ -323,7 +385,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\x92\x03\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xd5\x03\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -331,9 +393,12 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\x12*\n" +
 	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\x12,\n" +
 	"\x12abandonment_run_id\x183 \x01(\x06R\x10abandonmentRunId\x12F\n" +
-	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\x12\x1d\n" +
-	"\n" +
-	"birth_time\x185 \x01(\x03R\tbirthTime\"\xe3\x02\n" +
+	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\x12N\n" +
+	"\x10pinned_witnesses\x186 \x03(\v2#.tristore.replication.PinnedWitnessR\x0fpinnedWitnessesJ\x04\b5\x106R\n" +
+	"birth_time\"?\n" +
+	"\rPinnedWitness\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\x8b\x03\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +
@@ -342,7 +407,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x19has_served_after_rollback\x18\x05 \x01(\bR\x16hasServedAfterRollback\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x06 \x01(\bR\tisCurrent\x12\x1b\n" +
-	"\tis_intact\x18\a \x01(\bR\bisIntactBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\tis_intact\x18\a \x01(\bR\bisIntact\x12&\n" +
+	"\x0freleased_run_id\x18\b \x01(\x06R\rreleasedRunIdBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_evidence_proto_rawDescOnce sync.Once
@@ -356,20 +422,22 @@ func file_internal_replication_replicationpb_evidence_proto_rawDescGZIP() []byte
 	return file_internal_replication_replicationpb_evidence_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_replicationpb_evidence_proto_goTypes = []any{
 	(*SyncCounter)(nil),   // 0: tristore.replication.SyncCounter
 	(*EvidenceState)(nil), // 1: tristore.replication.EvidenceState
-	(*Evidence)(nil),      // 2: tristore.replication.Evidence
+	(*PinnedWitness)(nil), // 2: tristore.replication.PinnedWitness
+	(*Evidence)(nil),      // 3: tristore.replication.Evidence
 }
 var file_internal_replication_replicationpb_evidence_proto_depIdxs = []int32{
-	0, // 0: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
-	0, // 1: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: tristore.replication.EvidenceState.pinned_witnesses:type_name -> tristore.replication.PinnedWitness
+	0, // 1: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
+	0, // 2: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_evidence_proto_init() }
@@ -383,7 +451,7 @@ func file_internal_replication_replicationpb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_evidence_proto_rawDesc), len(file_internal_replication_replicationpb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,6 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r.MaskedRollbackRunNumber = m.MaskedRollbackRunNumber
 	r.AbandonmentRunId = m.AbandonmentRunId
 	r.IsRolledBackAfterAbandonment = m.IsRolledBackAfterAbandonment
-	r.BirthTime = m.BirthTime
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -62,6 +61,13 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 		copy(tmpContainer, rhs)
 		r.AbandonedRunIds = tmpContainer
 	}
+	if rhs := m.PinnedWitnesses; rhs != nil {
+		tmpContainer := make([]*PinnedWitness, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PinnedWitnesses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -70,6 +76,24 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 }
 
 func (m *EvidenceState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PinnedWitness) CloneVT() *PinnedWitness {
+	if m == nil {
+		return (*PinnedWitness)(nil)
+	}
+	r := new(PinnedWitness)
+	r.NodeId = m.NodeId
+	r.RunId = m.RunId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PinnedWitness) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -85,6 +109,7 @@ func (m *Evidence) CloneVT() *Evidence {
 	r.HasServedAfterRollback = m.HasServedAfterRollback
 	r.IsCurrent = m.IsCurrent
 	r.IsIntact = m.IsIntact
+	r.ReleasedRunId = m.ReleasedRunId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -166,14 +191,50 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 	if this.IsRolledBackAfterAbandonment != that.IsRolledBackAfterAbandonment {
 		return false
 	}
-	if this.BirthTime != that.BirthTime {
+	if len(this.PinnedWitnesses) != len(that.PinnedWitnesses) {
 		return false
+	}
+	for i, vx := range this.PinnedWitnesses {
+		vy := that.PinnedWitnesses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PinnedWitness{}
+			}
+			if q == nil {
+				q = &PinnedWitness{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *EvidenceState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*EvidenceState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PinnedWitness) EqualVT(that *PinnedWitness) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.RunId != that.RunId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PinnedWitness) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PinnedWitness)
 	if !ok {
 		return false
 	}
@@ -204,6 +265,9 @@ func (this *Evidence) EqualVT(that *Evidence) bool {
 		return false
 	}
 	if this.IsIntact != that.IsIntact {
+		return false
+	}
+	if this.ReleasedRunId != that.ReleasedRunId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -307,12 +371,19 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BirthTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BirthTime))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa8
+	if len(m.PinnedWitnesses) > 0 {
+		for iNdEx := len(m.PinnedWitnesses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PinnedWitnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.IsRolledBackAfterAbandonment {
 		i--
@@ -388,6 +459,50 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *PinnedWitness) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PinnedWitness) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PinnedWitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.NodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Evidence) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -417,6 +532,12 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleasedRunId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.IsIntact {
 		i--
@@ -543,8 +664,27 @@ func (m *EvidenceState) SizeVT() (n int) {
 	if m.IsRolledBackAfterAbandonment {
 		n += 3
 	}
-	if m.BirthTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BirthTime))
+	if len(m.PinnedWitnesses) > 0 {
+		for _, e := range m.PinnedWitnesses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PinnedWitness) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
+	}
+	if m.RunId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -578,6 +718,9 @@ func (m *Evidence) SizeVT() (n int) {
 	}
 	if m.IsIntact {
 		n += 2
+	}
+	if m.ReleasedRunId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -947,11 +1090,11 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBackAfterAbandonment = bool(v != 0)
-		case 53:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BirthTime", wireType)
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedWitnesses", wireType)
 			}
-			m.BirthTime = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -961,11 +1104,106 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BirthTime |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PinnedWitnesses = append(m.PinnedWitnesses, &PinnedWitness{})
+			if err := m.PinnedWitnesses[len(m.PinnedWitnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PinnedWitness) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PinnedWitness: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PinnedWitness: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1179,6 +1417,16 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIntact = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedRunId", wireType)
+			}
+			m.ReleasedRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleasedRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/proof"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// witnessPins lets a store restart while a site is down. It belongs to the event loop.
+//
+// A current store that only four or five peers follow pins them: it records their run IDs. After a restart, four of
+// them that agree and are still in those runs prove it, because they cannot have been restored.
+//
+// The other five voters are a quorum, though, so the store must never commit with them unnoticed. It therefore takes
+// Raft messages only from pinned peers, and from none while four of those are silent. When a further peer appears,
+// the store replaces its pins durably. It stays bound by the former ones until so many of them have reported a counter
+// from after that write that any four would contradict an older copy. That takes about two heartbeats.
+type witnessPins struct {
+	// initial are the pins with which this run has started.
+	initial []*pb.PinnedWitness
+	// binding holds the present pins, if any, and the former ones that can still prove a copy.
+	binding []*pinSet
+}
+
+// pinSet is one value of EvidenceState.PinnedWitnesses.
+type pinSet struct {
+	witnesses  []*pb.PinnedWitness
+	isReplaced bool
+	// releaseSyncCount is a count at which the replacement was durable, or 0 until then.
+	releaseSyncCount uint64
+}
+
+func newWitnessPins(witnesses []*pb.PinnedWitness) witnessPins {
+	pins := witnessPins{initial: witnesses}
+	pins.replace(witnesses)
+	return pins
+}
+
+func (w *witnessPins) replace(witnesses []*pb.PinnedWitness) {
+	for _, set := range w.binding {
+		set.isReplaced = true
+	}
+	if len(witnesses) > 0 {
+		w.binding = append(w.binding, &pinSet{witnesses: witnesses})
+	}
+}
+
+func (w *witnessPins) listReplaced() []*pinSet {
+	return slices.DeleteFunc(slices.Clone(w.binding), func(set *pinSet) bool { return !set.isReplaced })
+}
+
+func isPinned(witnesses []*pb.PinnedWitness, nodeID uint32) bool {
+	return slices.ContainsFunc(witnesses, func(witness *pb.PinnedWitness) bool { return witness.NodeId == nodeID })
+}
+
+// discardPins is for a store that a witness has contradicted, or that an operator has attested.
+func (e *evidence) discardPins() {
+	e.pins = witnessPins{}
+	e.state.PinnedWitnesses = nil
+	e.needsSync = true
+}
+
+func (h *Host) isProvedByPinnedWitnesses() bool {
+	agreeingCount := 0
+	for _, witness := range h.evidence.pins.initial {
+		if p := h.peers[witness.NodeId]; p != nil && p.runID == witness.RunId && h.evidence.comparisons[p.storeID] == counterAgrees {
+			agreeingCount++
+		}
+	}
+	return agreeingCount >= proof.RunningWitnessCount
+}
+
+// listFollowingPeers returns the peers that follow the store's counter, by ascending node ID.
+func (h *Host) listFollowingPeers() (following []*pb.PinnedWitness) {
+	for nodeID, p := range h.peers {
+		if h.isPeerWitnessing(p) {
+			following = append(following, &pb.PinnedWitness{NodeId: nodeID, RunId: p.runID})
+		}
+	}
+	slices.SortFunc(following, func(a, b *pb.PinnedWitness) int { return cmp.Compare(a.NodeId, b.NodeId) })
+	return following
+}
+
+// updatePins keeps the pins of a store without a quorum, so that they outlast the stop of a second voter.
+func (h *Host) updatePins() {
+	e := &h.evidence
+	e.pins.binding = slices.DeleteFunc(e.pins.binding, h.isPinSetReleased)
+	following, pinned := h.listFollowingPeers(), e.state.PinnedWitnesses
+	switch {
+	case slices.EqualFunc(following, pinned, (*pb.PinnedWitness).EqualVT):
+		return
+	case proof.CanPin(len(following)) && e.isCurrent() && slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasWitnessedQuorum):
+		e.state.PinnedWitnesses = following
+	case len(pinned) > 0 && slices.ContainsFunc(following, func(witness *pb.PinnedWitness) bool { return !isPinned(pinned, witness.NodeId) }):
+		e.state.PinnedWitnesses = nil
+	default:
+		return
+	}
+	e.pins.replace(e.state.PinnedWitnesses)
+	e.needsSync = true
+}
+
+// recordDurableReplacement follows the sync of an EvidenceState that holds none of sets.
+func (h *Host) recordDurableReplacement(sets []*pinSet) {
+	for _, set := range sets {
+		set.releaseSyncCount = cmp.Or(set.releaseSyncCount, h.evidence.syncCount.Load())
+	}
+}
+
+// isPinSetReleased reports whether set can prove no copy of the store any more.
+func (h *Host) isPinSetReleased(set *pinSet) bool {
+	if set.releaseSyncCount == 0 {
+		return false
+	}
+	unawareCount := 0
+	for _, witness := range set.witnesses {
+		p := h.peers[witness.NodeId]
+		hasRestarted := p != nil && p.IsLive() && p.runID != witness.RunId
+		hasLaterCounter := p != nil && p.witnessedRunID == h.identity.RunId && p.witnessedSyncCount >= set.releaseSyncCount
+		if !hasRestarted && !hasLaterCounter {
+			unawareCount++
+		}
+	}
+	// A group has only four voters besides the store and four silent witnesses, so further peers have replaced those.
+	return !proof.IsHiddenFrom(unawareCount) || h.isHiddenFrom(set) && len(h.listFollowingPeers()) > proof.RunningWitnessCount
+}
+
+func (h *Host) isHiddenFrom(set *pinSet) bool {
+	silentCount := 0
+	for _, witness := range set.witnesses {
+		if p := h.peers[witness.NodeId]; p == nil || !h.isPeerWitnessing(p) {
+			silentCount++
+		}
+	}
+	return proof.IsHiddenFrom(silentCount)
+}
+
+// isSuspended reports whether the store takes no Raft message, because four of its pinned witnesses are silent.
+func (h *Host) isSuspended() bool {
+	return slices.ContainsFunc(h.evidence.pins.binding, h.isHiddenFrom)
+}
+
+func (h *Host) ignoresRaftMessages(nodeID uint32) bool {
+	return h.isSuspended() || slices.ContainsFunc(h.evidence.pins.binding, func(set *pinSet) bool { return !isPinned(set.witnesses, nodeID) })
+}
+
+func (r *replica) canReachQuorum() bool {
+	return election.HasQuorum(r.descriptor, r.host.isMemberLive) && !r.host.isSuspended()
+}

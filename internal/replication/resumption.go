@@ -1,0 +1,50 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// A virtual machine that resumes from a snapshot of its memory continues an old run, in which its store is proved and
+// its replicas are confirmed. A witness that has heard the original since the snapshot refuses its messages, and reports
+// the later counter with its next heartbeat. The store is then moved aside at once, even if its groups need it: a
+// resumed leader may have written other entries with the indexes and the term of the lost ones.
+
+// discloseSyncCount returns the sync count for a message to p. See proof.Disclosure.
+func (h *Host) discloseSyncCount(p *peer) uint64 {
+	disclosure := h.evidence.disclosures[p.nodeID]
+	syncCount := disclosure.Disclose(h.evidence.syncCount.Load(), p.IsLive() && p.isChecked)
+	h.evidence.disclosures[p.nodeID] = disclosure
+	return syncCount
+}
+
+// checkResumption returns ErrRolledBack if witnessed, which p remembers and which may be nil, is from the future of this process.
+func (h *Host) checkResumption(p *peer, witnessed *pb.SyncCounter) error {
+	e := &h.evidence
+	disclosure := e.disclosures[p.nodeID]
+	isLaterSync := witnessed.GetRunId() == h.identity.RunId && disclosure.IsContradictedBy(witnessed.SyncCount)
+	// After a known rollback, a witness that was restored itself can remember one of the lost runs again.
+	hasLostRuns := e.state.IsRolledBack || e.state.MaskedRollbackRunNumber != 0 || slices.Contains(e.state.AbandonedRunIds, witnessed.GetRunId())
+	isLaterRun := witnessed.GetRunNumber() > e.runNumber && e.comparisons[p.storeID] == counterAgrees && !hasLostRuns
+	if !isLaterSync && !isLaterRun {
+		return nil
+	}
+	return fmt.Errorf("%w: node %d remembers sync %d of run %d, so this process has resumed from a snapshot of its memory",
+		ErrRolledBack, p.nodeID, witnessed.SyncCount, witnessed.RunNumber)
+}
+
+// isFromResumedProcess reports whether the counter of envelope is lower than one that its run has sent before. So is
+// that of an envelope that a broken connection has delayed, which may be lost like any other.
+func (h *Host) isFromResumedProcess(p *peer, envelope *pb.Envelope) bool {
+	known := h.evidence.peerCounters[p.storeID]
+	return known.GetRunId() == p.runID && envelope.SyncCount < known.GetSyncCount()
+}
+
+// refuseEnvelope answers a heartbeat with the counter that this store remembers.
+func (h *Host) refuseEnvelope(p *peer, envelope *pb.Envelope) {
+	if envelope.Liveness != nil {
+		h.queueLivenessHeartbeat(p)
+	}
+}
