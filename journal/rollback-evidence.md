@@ -166,6 +166,9 @@ A recovery without a site needs an attestation if a node restarts during it.
 
 About 40 tests had used a restart of two sites, most of them only to produce a fork. Those now prove or attest the stores falsely, and check the same things as before.
 
+One of them then failed in 7 of 15 runs, and showed an older gap. Attested voters need more campaigns, so a PUT of the restored history got the index and the term of an election's empty entry in the lost one.
+An empty entry had the proposal ID 0, which also meant "unknown", so a replica took the two for equal, and continued with the other history without being contradicted. Empty entries now have the ID 1.
+
 ## Snapshots of memory
 
 A process that resumes from a snapshot of its memory keeps its run ID, and the comparison accepted any counter of the present run.

@@ -80,7 +80,7 @@ func (r *replica) checkLeaderMessage(message *pb.Message) bool {
 		if conflict != nil || entry.Index > r.log.lastIndex() {
 			break
 		}
-		conflict = r.findConflict(nodeID, logPosition{entry.Index, entry.Term}, getProposalID(entry.Data))
+		conflict = r.findConflict(nodeID, logPosition{entry.Index, entry.Term}, identifyEntry(entry.Data))
 	}
 	if conflict != nil {
 		r.handleLeaderConflict(conflict.Error())

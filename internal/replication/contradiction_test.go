@@ -232,6 +232,9 @@ func TestMessagesThatContradictCommittedEntry(t *testing.T) {
 		"other proposal": {func(index, term uint64) *pb.Message {
 			return &pb.Message{RaftType: heartbeat, Term: term, Index: index, LogTerm: term, Nonce: proposalID + 1}
 		}, true},
+		"empty entry": {func(index, term uint64) *pb.Message {
+			return &pb.Message{RaftType: int32(raftpb.MsgApp), Term: term + 1, Index: index - 1, LogTerm: term, Entries: []*pb.Entry{{Index: index, Term: term}}}
+		}, true},
 		"deposed leader": {func(index, term uint64) *pb.Message {
 			return &pb.Message{RaftType: heartbeat, Term: term - 1, Index: index, LogTerm: term - 1}
 		}, false},

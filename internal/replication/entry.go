@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,6 +35,12 @@ func getProposalID(data []byte) uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(data[1:])
+}
+
+// identifyEntry tells the entries of two leaders of one term apart. It is never 0, which in a message means unknown.
+func identifyEntry(data []byte) uint64 {
+	const anonymousEntryID = 1 // An election appends an entry without a proposal.
+	return cmp.Or(getProposalID(data), anonymousEntryID)
 }
 
 // makeCommandsHeader returns the data of an entry before its commands. A timeMs of zero is omitted.

@@ -100,7 +100,7 @@ func (l *raftLog) findTerm(index uint64) uint64 {
 	return l.getRecord(index).term
 }
 
-// findProposalID returns the proposal ID of the entry at index, or 0 if it has none or is outside the log.
+// findProposalID returns the result of identifyEntry for the entry at index, or 0 if it is outside the log.
 func (l *raftLog) findProposalID(index uint64) uint64 {
 	if index <= l.truncated.index || index > l.lastIndex() {
 		return 0
@@ -157,7 +157,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		offset += len(entry.Data) + entryOverheadBytes
 		digest = extendHistoryDigest(digest, entry)
-		l.records = append(l.records, logRecord{term: entry.GetTerm(), proposalID: getProposalID(entry.Data), endOffset: offset, historyDigest: digest, entry: entry})
+		l.records = append(l.records, logRecord{term: entry.GetTerm(), proposalID: identifyEntry(entry.Data), endOffset: offset, historyDigest: digest, entry: entry})
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	// A raftpb.Message. Beyond Raft's use of the fields: a heartbeat carries, in index and log_term,
 	// an entry that the recipient has acknowledged; a response carries the sender's commit index.
 	// A vote request carries the nonce of the candidate's run, and the response repeats it.
-	// An append or a heartbeat has in nonce the proposal ID of the entry at index, if it is known.
+	// An append or a heartbeat has in nonce the proposal ID of the entry at index, 1 if it has none, or 0 if that is unknown.
 	// The response to a heartbeat has in nonce the history digest at commit, or 0.
 	MessageKind_KIND_RAFT MessageKind = 0
 	// Asks the leader, if the recipient is the leader, for a heartbeat. A follower that suspects
