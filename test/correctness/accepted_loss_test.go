@@ -231,6 +231,7 @@ func TestAcceptedLossContinuesFromAContradictedMajority(t *testing.T) {
 		f.Kill(stopped...)
 		time.Sleep(15 * time.Second)
 		f.Start(intact...)
+		time.Sleep(3 * time.Second) // The running voters release their pinned witnesses, and so all hear the next leader.
 		f.Attest(intact...)
 		f.WaitUntil(func() error {
 			for _, nodeIndex := range majority[:4] {
