@@ -51,7 +51,9 @@ control plans the next move with the old usage: at 300 kB/s, no drive passed 92%
 ## Test
 
 `TestRebuildTakesTheSpaceOfAReturnedDrive` replaces the script on real processes, and `reclaim_test.go` covers each condition.
-The script then passed 6 of 6 runs.
+The script then passed 8 of 8 runs. That says little: the two runs whose logs were counted reclaimed nothing, and the old code passed 3 of 3 on that day.
+A variant that loses a second machine in place of one drive decides it. 0.4.0 left slots without a drive, with the site at 94 to 100%. The fix rebuilt everything in 2 of 2 runs,
+after 24 and 22 reclamations, and all 402 objects were read back.
 
 ## Cost
 
