@@ -30,23 +30,22 @@ func (c *CrossChecker) askPeers(
 		nodeID   uint32
 		response *pb.CrossCheckResponse
 		err      error
-		latency  time.Duration
 	}
 	candidates := c.rankPeers(descriptor, excludedIDs)
 	answers := make(chan answer, len(candidates))
 	failures := []error{fmt.Errorf("no other replica of group %d answered at index %d", descriptor.GroupId, request.Applied.Index)}
 	hedgeDelay := max(minHedgeDelay, hedgeLatencyFactor*time.Duration(c.averageLatency.Load()))
+	startTime := time.Now()
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var lastID uint32
 	for pendingCount := 0; pendingCount+len(candidates) > 0; {
 		if len(candidates) > 0 {
 			nodeID := candidates[0].NodeId
-			startTime := time.Now()
 			request.StoreId = candidates[0].StoreId
 			c.method.CallAsync(c.host.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, crossCheckTimeout,
 				func(response *pb.CrossCheckResponse, _ rpc.Payload, err error) {
-					answers <- answer{nodeID, response, err, time.Since(startTime)}
+					answers <- answer{nodeID, response, err}
 				})
 			candidates = candidates[1:]
 			lastID = nodeID
@@ -56,7 +55,7 @@ func (c *CrossChecker) askPeers(
 		select {
 		case received := <-answers:
 			if received.err == nil {
-				c.averageLatency.Add((int64(received.latency) - c.averageLatency.Load()) / 16)
+				c.averageLatency.Add((int64(time.Since(startTime)) - c.averageLatency.Load()) / 16)
 				return received.response, received.nodeID, nil
 			}
 			pendingCount--
