@@ -36,7 +36,7 @@ An attempt sent every get and listing through that two-site read. It ran in simu
 A fix is therefore possible, but this one is none. A second replica must also confirm the result of every command, and followers must serve compared reads, so that reads do not wait for elections. That is a new read and commit protocol.
 
 ## Test
-`TestStoreWithExchangedTableIsMovedAside`, and for the rest `TestReplicaWithAWrongRowDoesNotServeIt` and `TestLeaderWithAWrongRowAcknowledgesNoConditionalPut`, which are expected to fail.
+`TestStoreWithExchangedTableIsMovedAside`, and for the rest `TestReplicaWithAWrongRowDoesNotServeIt` and `TestLeaderWithAWrongRowAcknowledgesNoConditionalPut`, which pass with the later [cross-checks](cross-checks.md).
 
 ## Cost
 One read of 8 KiB for each table at a start and each time that it is opened, up to 64 such reads a second, and one sync in a second in which the tables have changed. A start with many tables was not measured.

@@ -26,3 +26,54 @@ Three details make the last design safe and finite.
 - **Equal states.** Pausing the serving replica during the exchange would also give equal states, but a slow peer would then delay a leader's writes. So
   it keeps a view after each entry, and only after a first difference. Correct replicas never disagree, so a disagreement needs no threshold.
 - **The gateway checks the digest.** Otherwise a key that flips in the serving store reaches both replicas alike. The reads before a deletion had that hole.
+
+## Designs for writes
+
+| Design | Verdict |
+| --- | --- |
+| The leader's verdict in the entry | It replicates the leader's error. |
+| Followers compare a digest at apply | That comes after the acknowledgment. |
+| The gateway also waits at a follower in its own site | Safe, and needs no further round trip if the leader sends that follower its commit index at once. It costs 2 messages and one between sites, and needs a second route for relays and for sites without replicas. |
+| A second replica reads the stored status | The result table lacks refusals by a bucket's marker, and the commands of whole ranges. |
+| **Every replica keeps a digest of each command's results, and the leader asks a peer in its site** | Built: 2 messages within the site. It shares the choice of the peer and the wait for the commit with reads. A commit in one round trip can use the same digests on a follower in the gateway's site. |
+
+**Unconditional PUTs are not checked.** Their success still depends on the epoch floor and the bucket's state. A leader that was restarted without
+its floor row acknowledged a late PUT that the others refused, and a check of all writes prevented that. On real processes it cost only 2% more CPU of the index.
+But a commit needs any four followers, and a check needs a particular one. With the followers' links saturated (`TestGrowingCommitLatencyIsRefused`), the range
+committed 751 to 933 of the 1,130 PUT/s that the links carry, and the test requires 847. The exposure is a few dozen bytes per range, and needs a late PUT or a change of the bucket as well.
+It is listed among the limits. A commit that a follower answers would close it at no cost.
+
+**Two mistakes, which that test exposed.** The peer first returned the digests of all mutations of the entry, which is quadratic in the gateways that share it.
+And the hedge delay followed the latency of the winning request. On saturated links that stayed low, every check went to all peers, and the range fell
+to between 0 and 950 PUT/s. It now follows the whole wait.
+
+## Cost
+
+Virtual time, 20 ms between sites, a gateway and a leader in different sites, means of 200 operations on an idle range:
+
+| | Unchecked | Two quorum reads | Cross-check |
+| --- | --- | --- | --- |
+| GET, ms | 20.7 | 20.8 | 21.2 |
+| Raft messages per GET | 16 | 32 | 16 |
+| Further RPC messages per GET | | 2 | 2 |
+| Envelopes per GET; beside 500 PUT/s | 15; 24 | 30; 49 | 15; 24 |
+| Conditional PUT, ms | 41.3 | | 41.7 |
+
+Real processes: `test/cost -nodes-per-site 4 -drives-per-node 3 -index-nodes-per-site 3 -gateways-per-site 2 -rate 100 -size-scale 0.02`, on four cores and tmpfs,
+in three alternating runs. **The machine was busy,** with a load average of about 140. CPU times are in µs per PUT of the main job, which includes its 0.5 reads.
+The gateways' CPU time hardly depends on this change, so the ratio removes some of the noise. All builds but 0.4.0 have final write times.
+
+| | 0.4.0 | Without checksums and checks | As built | All writes checked |
+| --- | --- | --- | --- | --- |
+| Index CPU | 1,692, 1,700, 1,584 | 1,423, 1,687, 1,448 | 1,476, 1,690, 1,600 | 1,481, 1,608, 1,612 |
+| Gateway CPU | 858, 866, 806 | 775, 966, 800 | 734, 839, 800 | 730, 788, 783 |
+| Ratio | 1.97, 1.96, 1.97 | 1.84, 1.75, 1.81 | 2.01, 2.01, 2.00 | 2.03, 2.04, 2.06 |
+| GET p50 / p99, ms | 33 / 55 to 61 | 32 to 34 / 57 to 65 | 33 to 34 / 57 to 61 | 33 to 34 / 56 to 62 |
+| PUT p50, ms | 114 to 122 | 99 to 108 | 101 to 103 | 101 to 105 |
+
+So the index takes about 11% more CPU, and about as much as in 0.4.0. The peak read rate is unmeasured: each read is evaluated twice.
+A read also waits for a stalled peer, for up to 40 ms. In `test/outage`, whose machines stall twice a second, the GET p99 of the four seconds before the fault was 105 to 161 ms without checks, and 109 to 227 with them, in single runs.
+
+## Snapshots
+
+A snapshot has any wrong row of its sender, and the copy then confirms it. `TestSnapshotCopiesNoWrongRow` shows that.

@@ -108,9 +108,13 @@ func TestQueueInWhichAttemptsTimeOutIsRefused(t *testing.T) {
 				status = indexpb.Status_OK
 			}
 			time.Sleep(latency)
-			return &indexpb.Response{
-				Results: slices.Repeat([]*indexpb.Result{{Status: status}}, len(request.Mutations)), CommitLatencyUs: uint32(latency.Microseconds()),
-			}, nil
+			response := &indexpb.Response{CommitLatencyUs: uint32(latency.Microseconds())}
+			for _, mutation := range request.Mutations {
+				result := &indexpb.Result{Status: status}
+				result.Digest = result.ComputeMutationDigest(request.WriterId, mutation)
+				response.Results = append(response.Results, result)
+			}
+			return response, nil
 		})
 		if report := f.offerAdmittedPuts(clients, nextName, 500, settlingTime, duration); report.countRefusals() < 9*report.countCommits() {
 			f.t.Errorf("%d PUTs were refused and %d admitted, expected nine in ten to be refused", report.countRefusals(), report.countCommits())

@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // loseRows deletes all objects, versions and uploads from one store, once it has applied what the leader has.
@@ -214,5 +215,22 @@ func TestReadBehindAFailedLinkReturnsNoWrongRow(t *testing.T) {
 		f.Crash(1, 4, 7)
 		f.loseRows(f.cutLink())
 		f.expectVersion("a", 1)
+	})
+}
+
+// The new replica gets a snapshot of the leader's rows, and then confirms them.
+func TestSnapshotCopiesNoWrongRow(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "key" has version 0`})
+	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
+		rangeID := f.locate("key").RangeId
+		f.loseRows(remoteLeaderID)
+		f.Wipe(5)
+		f.Start(5)
+		f.WaitUntil("the new store has a replica", func() bool {
+			status, _ := f.Server(5).Host().Status(rangeID)
+			return status.IsVerified
+		})
+		time.Sleep(10 * time.Second)
+		f.expectVersion("key", 1)
 	})
 }

@@ -178,6 +178,7 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 		request.Checksums = make([]uint64, len(operations))
 		for i, mutation := range request.Mutations {
 			request.Checksums[i] = request.ComputeMutationChecksum(mutation)
+			operations[i].needsDigest = !mutation.Kind.IsRangeChange()
 		}
 	}
 	indexpb.MutateMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
@@ -198,7 +199,7 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 	switch {
 	case err == nil && len(response.Results) == len(operations):
 		c.routes.update(response.Routes)
-		voidDamagedResults(operations, response.Results)
+		c.voidDamagedResults(operations, response.Results)
 	case !errors.Is(err, rpc.ErrNotSent):
 		failure = &indexpb.Result{Status: indexpb.Status_UNKNOWN}
 	case errors.Is(err, rpc.ErrOverloaded):

@@ -222,9 +222,9 @@ func TestParentRejectsKeysThatItNoLongerOwns(t *testing.T) {
 		command := rangestate.EncodeCommand(1, 0, &indexpb.Mutation{
 			Kind: indexpb.Mutation_PUT, Key: indexkey.Encode(bucketID, "m"), Epoch: epoch, Row: indexpb.EncodeRow(makeObject(1)),
 		})
-		results, err := f.Server(parent.LeaderNodeId).Host().Propose(f.ctx, parent.RangeId, command)
+		result, err := f.Server(parent.LeaderNodeId).Host().Propose(f.ctx, parent.RangeId, command)
 		f.expectSuccess(err)
-		if status := results.([]indexpb.Result)[0].Status; status != indexpb.Status_WRONG_OWNER {
+		if status := result.(rangestate.CommandResult).Results[0].Status; status != indexpb.Status_WRONG_OWNER {
 			t.Fatalf("status is %v, expected WRONG_OWNER", status)
 		}
 		f.expectVersion("m", 0)

@@ -207,7 +207,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 		if len(results) != len(operations) {
 			results = slices.Repeat([]*indexpb.Result{{Status: indexpb.Status_UNKNOWN}}, len(operations))
 		}
-		voidDamagedResults(operations, results)
+		c.voidDamagedResults(operations, results)
 		var unserved []*operation
 		for i, op := range operations {
 			if c.endAttempt(op, results[i], false) {

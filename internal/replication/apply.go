@@ -130,6 +130,10 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 				results = append(results, result)
 			}
 		}
+		if len(batch.outcomes) > 0 {
+			h.outcomes.add(entryKey{task.descriptor.GroupId, batch.index}, batch.outcomes)
+			batch.outcomes = nil
+		}
 		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
 			task.applied.ChangeDigest = value
 			digests = append(digests, ChangeDigest{Index: entry.GetIndex(), Value: value})

@@ -17,6 +17,8 @@ type Batch struct {
 	descriptor *Descriptor
 	index      uint64
 	isProposer bool
+	// outcomes are those of the current entry.
+	outcomes []uint64
 	// entryStarts has one element for each entry up to the current one.
 	entryStarts []entryStart
 	// committedRows serves PeekCommitted, and is nil until then.

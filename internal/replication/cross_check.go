@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +30,8 @@ type CrossCheckMethod = rpc.Method[*pb.CrossCheckRequest, *pb.CrossCheckResponse
 // again, and evaluates the read in the view that has the peer's applied index. This ends however often the rows change.
 // Different digests at one index prove that one of the two is wrong. The serving replica then requests a consistency
 // check, which replaces the wrong rows, and asks another peer. If that disagrees too, the read fails.
+//
+// For a command, every replica keeps a digest of its result for some seconds, and the proposer asks a peer whether it has the same.
 //
 // See journal/cross-checks.md.
 type CrossChecker struct {
@@ -99,16 +102,24 @@ func (r *checkedRead) compareLatestStates(ctx context.Context) error {
 }
 
 func (r *checkedRead) compareEqualStates(ctx context.Context) error {
+	return r.repeatUntilConfirmed(r.groupID, func(excludedIDs []uint32) (uint32, bool, error) {
+		nodeID, err := r.compareAtIndexOfPeer(ctx, excludedIDs)
+		return nodeID, len(r.unconfirmed) == 0, err
+	})
+}
+
+// repeatUntilConfirmed reports each peer that compare finds to disagree, and excludes it from the next call.
+func (c *CrossChecker) repeatUntilConfirmed(groupID uint64, compare func(excludedIDs []uint32) (nodeID uint32, isConfirmed bool, err error)) error {
 	var disagreeingIDs []uint32
 	for len(disagreeingIDs) < maxDisagreeingPeers {
-		nodeID, err := r.compareAtIndexOfPeer(ctx, disagreeingIDs)
-		if err != nil || len(r.unconfirmed) == 0 {
+		nodeID, isConfirmed, err := compare(disagreeingIDs)
+		if err != nil || isConfirmed {
 			return err
 		}
-		r.host.reportDisagreement(r.groupID, nodeID)
+		c.host.reportDisagreement(groupID, nodeID)
 		disagreeingIDs = append(disagreeingIDs, nodeID)
 	}
-	return fmt.Errorf("group %d, nodes %v: %w", r.groupID, disagreeingIDs, ErrReplicasDisagree)
+	return fmt.Errorf("group %d, nodes %v: %w", groupID, disagreeingIDs, ErrReplicasDisagree)
 }
 
 // compareAtIndexOfPeer evaluates the unconfirmed queries at the index at which a peer has, and returns the node of that peer.
@@ -178,6 +189,10 @@ func (c *CrossChecker) handleRequest(ctx context.Context, request *pb.CrossCheck
 	}
 	if err := c.host.waitUntilApplied(ctx, request.GroupId, request.Applied); err != nil {
 		return nil, err
+	}
+	if request.EntryIndex != 0 {
+		outcomes, err := c.host.outcomes.find(entryKey{request.GroupId, request.EntryIndex})
+		return &pb.CrossCheckResponse{HasOutcome: slices.Contains(outcomes, request.Outcome)}, err
 	}
 	view, applied, err := c.host.readWithPosition(request.GroupId, request.Applied.GetIndex())
 	if err != nil {

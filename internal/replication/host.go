@@ -63,6 +63,7 @@ type Host struct {
 	livenessPayload        atomic.Pointer[[]byte]
 	evidence               evidence
 	hasContradictedReplica atomic.Bool
+	outcomes               outcomeTable
 
 	loopState
 }

@@ -37,7 +37,12 @@ func encodeMessage(message rpc.Message) []byte {
 
 // NeedsDigest reports whether a result with status s can come from the rows, and is therefore void without its digest.
 func (s Status) NeedsDigest() bool {
-	return s != Status_WRONG_OWNER && s != Status_OVERLOADED && s != Status_UNKNOWN
+	switch s {
+	case Status_WRONG_OWNER, Status_OVERLOADED, Status_UNKNOWN, Status_INVALID, Status_STORE_FULL:
+		return false
+	default:
+		return true
+	}
 }
 
 // Encode returns the form in which one store passes r to another.
@@ -47,6 +52,14 @@ func (r *Read) Encode() []byte { return encodeMessage(r) }
 func (r *Result) ComputeReadDigest(encodedRead []byte) uint64 {
 	return r.computeDigest(xxhash.Sum64(encodedRead))
 }
+
+// ComputeMutationDigest returns the Digest of r as the result of a mutation. The command's checksum covers the rest of the request.
+func (r *Result) ComputeMutationDigest(writerID uint64, mutation *Mutation) uint64 {
+	return r.computeDigest(hashWords(writerID, mutation.Sequence, uint64(mutation.Kind)))
+}
+
+// IsRangeChange reports whether the leader executes mutations of kind k, which are never part of a command.
+func (k Mutation_Kind) IsRangeChange() bool { return k == Mutation_SPLIT || k == Mutation_MOVE }
 
 // computeDigest returns a nonzero hash of requestHash and of the fields of r that are equal on all replicas. It modifies r temporarily.
 func (r *Result) computeDigest(requestHash uint64) uint64 {

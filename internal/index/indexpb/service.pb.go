@@ -1505,7 +1505,7 @@ type Result struct {
 	// GET: the time floor in the view that has row. Writes of other keys raise it, so two current replicas can differ.
 	TimeFloorMs          int64  `protobuf:"varint,5,opt,name=time_floor_ms,json=timeFloorMs,proto3" json:"time_floor_ms,omitempty"`
 	ConfigurationVersion uint64 `protobuf:"varint,6,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // GET and mutations with an identity: that of the range's BucketConfiguration.
-	Digest               uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`                                                       // If the request needs digests: that of the request and this result, without released and details.route.
+	Digest               uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`                                                       // If the request has checksums or needs digests: that of the request and this result, without released and details.route.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }

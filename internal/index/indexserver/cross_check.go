@@ -61,3 +61,24 @@ func digestReads(view *replication.View, queries [][]byte) ([]uint64, error) {
 	}
 	return digests, nil
 }
+
+// needsCrossCheck reports whether one of results has a digest, and can depend on a row of its key. The success of an
+// unconditional write in an unversioned bucket depends only on the range's epoch floor and the bucket's state.
+func needsCrossCheck(mutations []*indexpb.Mutation, results []indexpb.Result) bool {
+	for i, mutation := range mutations {
+		isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
+		if results[i].Digest != 0 && (!isUnconditional || results[i].Status != indexpb.Status_OK) {
+			return true
+		}
+	}
+	return false
+}
+
+// crossCheckCommand fails with replication.ErrOutcomeUnknown unless a second replica has the same results.
+func (s *Server) crossCheckCommand(ctx context.Context, rangeID uint64, applied rangestate.CommandResult) error {
+	if err := s.crossChecker.CheckOutcome(ctx, rangeID, applied.EntryIndex, applied.Outcome); err != nil {
+		s.config.Logger.Debug("cross-check of an index command failed", "range", rangeID, "error", err)
+		return replication.ErrOutcomeUnknown
+	}
+	return nil
+}

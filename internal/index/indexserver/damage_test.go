@@ -123,3 +123,14 @@ func TestReadThatIsDamagedInItsStoreIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalThatIsDamagedInItsStoreIsRepeated(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		client, _ := f.NewClient(nil)
+		f.requireSuccess(client.RaiseEpochFloor(f.t.Context(), []index.Key{damagedKey}, 5))
+		f.Server(f.leaderID).InterceptMutations(keepMessage, damageOnce(f.t, func(response *indexpb.Response) { response.Results[0].Status = indexpb.Status_OK }))
+		if _, err := client.Put(f.t.Context(), damagedKey, 4, makeObject(8), index.Conditions{}); err == nil {
+			f.t.Error("a PUT below the epoch floor was acknowledged")
+		}
+	})
+}

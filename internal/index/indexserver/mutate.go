@@ -7,6 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -34,7 +35,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	}
 	response := newResponse(len(request.Mutations))
 	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Mutations)
-	if len(request.Mutations) == 1 && len(shares) == 1 && isRangeChange(request.Mutations[0]) {
+	if len(request.Mutations) == 1 && len(shares) == 1 && request.Mutations[0].Kind.IsRangeChange() {
 		s.executeRangeChange(ctx, shares[0].descriptor, request.Mutations[0], response.Results[0])
 		addRoutes(s, request.Mutations, response)
 		return response, nil
@@ -79,7 +80,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 func (s *Server) commitShares(ctx context.Context, request *indexpb.WriterBatch, shares []*rangeShare, response *indexpb.Response, timeout <-chan time.Time) bool {
 	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {
-		if s.propose(request, share, response, done) {
+		if s.propose(ctx, request, share, response, done) {
 			pendingCount++
 		}
 	}
@@ -97,7 +98,7 @@ func (s *Server) commitShares(ctx context.Context, request *indexpb.WriterBatch,
 }
 
 // propose proposes the mutations of share that the range admits, and reports whether there are any.
-func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- commandOutcome) bool {
+func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- commandOutcome) bool {
 	setStatus(response, share.indexes, indexpb.Status_OVERLOADED)
 	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor)
 	writeLimit := s.config.Source.Map().Settings().RangeWriteLimit
@@ -132,7 +133,8 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 	active.writtenBytes.Add(uint64(len(command)))
 	s.host.ProposeAsync(active.id, command, func(result any, err error) {
 		active.pendingCount.Add(-int64(len(admitted)))
-		results, _ := result.([]indexpb.Result)
+		applied, _ := result.(rangestate.CommandResult)
+		results := applied.Results
 		if err == nil && len(results) != len(admitted) {
 			s.reportDamagedCommand(active.id)
 			err = replication.ErrOutcomeUnknown // The other replicas may have an intact copy.
@@ -142,7 +144,13 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 				reportRewrittenTime(mutations[j], &results[j])
 			}
 		}
-		done <- commandOutcome{admitted, results, err}
+		if err != nil || !needsCrossCheck(mutations, results) {
+			done <- commandOutcome{admitted, results, err}
+			return
+		}
+		go func() { // This callback must not block.
+			done <- commandOutcome{admitted, results, s.crossCheckCommand(ctx, active.id, applied)}
+		}()
 	})
 	return true
 }

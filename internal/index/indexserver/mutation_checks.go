@@ -40,10 +40,6 @@ func dropUnknownMutations(mutations []*indexpb.Mutation, shares []*rangeShare, r
 	return slices.DeleteFunc(shares, func(share *rangeShare) bool { return len(share.indexes) == 0 })
 }
 
-func isRangeChange(mutation *indexpb.Mutation) bool {
-	return mutation.Kind == indexpb.Mutation_SPLIT || mutation.Kind == indexpb.Mutation_MOVE
-}
-
 func getMutationCallers(kind indexpb.Mutation_Kind) rpc.Callers {
 	switch kind {
 	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE, indexpb.Mutation_REPLACE_METADATA, indexpb.Mutation_CONFIRM_TIME, indexpb.Mutation_ADVANCE_TIME,

@@ -55,6 +55,7 @@ type command struct {
 	writerID, watermark uint64
 	mutationCount       int
 	remainder           []byte
+	hasChecksum         bool
 }
 
 // parseCommand fails with errDamagedCommand, or with another error for a format that this release lacks.
@@ -66,8 +67,9 @@ func parseCommand(encoded []byte) (command, error) {
 	parsed := command{
 		writerID: binary.BigEndian.Uint64(encoded[1:]), watermark: binary.BigEndian.Uint64(encoded[9:]),
 		mutationCount: int(binary.BigEndian.Uint32(encoded[17:])), remainder: encoded[commandHeaderSize:],
+		hasChecksum: encoded[0] == checksummedFormatVersion,
 	}
-	if encoded[0] == checksummedFormatVersion && !parsed.cutChecksum() {
+	if parsed.hasChecksum && !parsed.cutChecksum() {
 		return command{}, errDamagedCommand
 	}
 	return parsed, nil

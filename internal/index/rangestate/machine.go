@@ -8,7 +8,7 @@
 //  3. No mutation below the epoch floor takes effect, and the floor never falls (I4).
 //  4. Locators move between rows only inside one command, and never between keys (I5).
 //  5. A range creates no object in a bucket whose marker is not OPEN (I12).
-//  6. Rows depend only on the sequence of commands. The proposer alone reports released bytes.
+//  6. Rows and results depend only on the sequence of commands. The proposer alone reports released bytes.
 //  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version.
 package rangestate
 
@@ -29,6 +29,8 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
+	// outcome is the sum of the digests of the last command's results, on every replica. It is zero without a checksum.
+	outcome uint64
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte
@@ -58,6 +60,7 @@ func Load(view View) (*Machine, error) {
 // Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
 // It skips a command that does not match its checksum, and then returns no result.
 func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
+	m.outcome = 0
 	command, err := parseCommand(encoded)
 	if errors.Is(err, errDamagedCommand) {
 		return nil, nil
@@ -81,12 +84,17 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 		if err := command.decodeNext(mutation); err != nil {
 			return nil, err
 		}
+		m.discardedResult = indexpb.Result{}
 		change := change{machine: m, batch: batch, mutation: mutation, result: &m.discardedResult}
 		if results != nil {
 			change.result = &results[i]
 		}
 		if change.result.Status, err = change.applyOnce(writer); err != nil {
 			return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
+		}
+		if command.hasChecksum {
+			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
+			m.outcome += change.result.Digest
 		}
 	}
 	if m.epochFloor > previousFloor {

@@ -1,6 +1,9 @@
 package rangestate
 
-import "github.com/tristore/tristore/internal/replication"
+import (
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+)
 
 // rowReader is the common part of Batch and View.
 type rowReader interface {
@@ -37,8 +40,20 @@ func NewStateMachine(view *replication.View) (replication.StateMachine, error) {
 // hostedMachine adapts a Machine to replication.StateMachine.
 type hostedMachine struct{ machine *Machine }
 
+// CommandResult is what the proposer of a command receives from its replication host.
+type CommandResult struct {
+	EntryIndex uint64
+	Outcome    uint64           // For replication.CrossChecker.CheckOutcome.
+	Results    []indexpb.Result // Nil if the command was damaged.
+}
+
 func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, error) {
-	return h.machine.Apply(batch, command)
+	results, err := h.machine.Apply(batch, command)
+	batch.RecordOutcome(h.machine.outcome)
+	if !batch.IsProposer() {
+		return nil, err
+	}
+	return CommandResult{EntryIndex: batch.Index(), Outcome: h.machine.outcome, Results: results}, err
 }
 
 func (h hostedMachine) Flush(batch *replication.Batch) error {

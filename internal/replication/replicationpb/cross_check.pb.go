@@ -25,9 +25,11 @@ const (
 type CrossCheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // The store that the sender's descriptor lists for the recipient.
-	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                 // The sender has applied this entry, and the recipient applies it first.
-	Queries       [][]byte               `protobuf:"bytes,4,rep,name=queries,proto3" json:"queries,omitempty"`                 // Reads of the application.
+	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`          // The store that the sender's descriptor lists for the recipient.
+	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                          // The sender has applied this entry, and the recipient applies it first.
+	Queries       [][]byte               `protobuf:"bytes,4,rep,name=queries,proto3" json:"queries,omitempty"`                          // Reads of the application.
+	EntryIndex    uint64                 `protobuf:"varint,5,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"` // Unless zero, the request has no queries, and asks whether a command of this entry has had outcome.
+	Outcome       uint64                 `protobuf:"fixed64,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,12 +92,27 @@ func (x *CrossCheckRequest) GetQueries() [][]byte {
 	return nil
 }
 
+func (x *CrossCheckRequest) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *CrossCheckRequest) GetOutcome() uint64 {
+	if x != nil {
+		return x.Outcome
+	}
+	return 0
+}
+
 type CrossCheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state in which the queries were evaluated.
 	Applied       *LogPosition `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Generation    uint64       `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Digests       []uint64     `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"` // One per query.
+	Digests       []uint64     `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`                 // One per query.
+	HasOutcome    bool         `protobuf:"varint,4,opt,name=has_outcome,json=hasOutcome,proto3" json:"has_outcome,omitempty"` // The only field that answers an entry_index.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,22 +168,34 @@ func (x *CrossCheckResponse) GetDigests() []uint64 {
 	return nil
 }
 
+func (x *CrossCheckResponse) GetHasOutcome() bool {
+	if x != nil {
+		return x.HasOutcome
+	}
+	return false
+}
+
 var File_internal_replication_replicationpb_cross_check_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_cross_check_proto_rawDesc = "" +
 	"\n" +
-	"4internal/replication/replicationpb/cross_check.proto\x12\x14tristore.replication\x1a,internal/replication/replicationpb/log.proto\"\xa0\x01\n" +
+	"4internal/replication/replicationpb/cross_check.proto\x12\x14tristore.replication\x1a,internal/replication/replicationpb/log.proto\"\xdb\x01\n" +
 	"\x11CrossCheckRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12;\n" +
 	"\aapplied\x18\x03 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12\x18\n" +
-	"\aqueries\x18\x04 \x03(\fR\aqueries\"\x8b\x01\n" +
+	"\aqueries\x18\x04 \x03(\fR\aqueries\x12\x1f\n" +
+	"\ventry_index\x18\x05 \x01(\x04R\n" +
+	"entryIndex\x12\x18\n" +
+	"\aoutcome\x18\x06 \x01(\x06R\aoutcome\"\xac\x01\n" +
 	"\x12CrossCheckResponse\x12;\n" +
 	"\aapplied\x18\x01 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigestsBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x1f\n" +
+	"\vhas_outcome\x18\x04 \x01(\bR\n" +
+	"hasOutcomeBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_cross_check_proto_rawDescOnce sync.Once

@@ -28,6 +28,8 @@ func (m *CrossCheckRequest) CloneVT() *CrossCheckRequest {
 	r.GroupId = m.GroupId
 	r.StoreId = m.StoreId
 	r.Applied = m.Applied.CloneVT()
+	r.EntryIndex = m.EntryIndex
+	r.Outcome = m.Outcome
 	if rhs := m.Queries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -55,6 +57,7 @@ func (m *CrossCheckResponse) CloneVT() *CrossCheckResponse {
 	r := new(CrossCheckResponse)
 	r.Applied = m.Applied.CloneVT()
 	r.Generation = m.Generation
+	r.HasOutcome = m.HasOutcome
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -95,6 +98,12 @@ func (this *CrossCheckRequest) EqualVT(that *CrossCheckRequest) bool {
 			return false
 		}
 	}
+	if this.EntryIndex != that.EntryIndex {
+		return false
+	}
+	if this.Outcome != that.Outcome {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -125,6 +134,9 @@ func (this *CrossCheckResponse) EqualVT(that *CrossCheckResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasOutcome != that.HasOutcome {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -165,6 +177,17 @@ func (m *CrossCheckRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outcome != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Outcome))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.EntryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Queries) > 0 {
 		for iNdEx := len(m.Queries) - 1; iNdEx >= 0; iNdEx-- {
@@ -228,6 +251,16 @@ func (m *CrossCheckResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOutcome {
+		i--
+		if m.HasOutcome {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Digests) > 0 {
 		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -277,6 +310,12 @@ func (m *CrossCheckRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.EntryIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryIndex))
+	}
+	if m.Outcome != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -296,6 +335,9 @@ func (m *CrossCheckResponse) SizeVT() (n int) {
 	}
 	if len(m.Digests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Digests)*8)) + len(m.Digests)*8
+	}
+	if m.HasOutcome {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -436,6 +478,35 @@ func (m *CrossCheckRequest) UnmarshalVT(dAtA []byte) error {
 			m.Queries = append(m.Queries, make([]byte, postIndex-iNdEx))
 			copy(m.Queries[len(m.Queries)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryIndex", wireType)
+			}
+			m.EntryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outcome", wireType)
+			}
+			m.Outcome = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outcome = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -594,6 +665,26 @@ func (m *CrossCheckResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOutcome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOutcome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
