@@ -33,6 +33,8 @@ Successful GETs in the test that had failed, which requires 540:
 | 2,100 | 934 to 974 | 1,015 to 1,121 | 1,326 to 1,389 |
 | 4,800 | 909 to 1,028 | 1,131 to 1,222 | 2,276 to 2,360 |
 
+With both changes it passed 300 of 300 runs on a busy machine, with at least 1,310 and 2,231 successes, and no GET above 3.9 s.
+
 On real processes with 20 ms per drive operation, a burst from 90 to 810 GET/s for 20 s, and 400 GET/s of one cached photo: every GET of the photo succeeded.
 Of the others, 1,807 of 1,809 succeeded in the 20 s after the burst, and then all, with a p99 of 110 ms.
 

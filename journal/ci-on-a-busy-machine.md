@@ -23,6 +23,8 @@ including the same API tests and Go clients. The tests of `tristore admin keys` 
 
 Virtual time starts in 2000, so the fixture first sleeps until 2027: the tests use 2001 and 2024 as past dates. The bubble also found that the MinIO test leaked a goroutine for each object that it did not close.
 
+`test/correctness` is the longest package. Its 55 serial tests took 173 s on a busy machine before any parallel one could start, so most are now parallel too.
+
 ## Tests on the real clock
 
 Concurrent stages raise the load on the remaining tests of real sockets. I ran those of `rpc`, `tcp`, `http1`, `bench`, `devcluster` and `cmd/tristore` 5 to 20 times each at

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAuditIsNotRecordedWhileACellIsUnreachable(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const firstIndexOnly = 9
 		f := newFixture(t, testcluster.Options{

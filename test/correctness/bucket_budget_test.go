@@ -12,6 +12,7 @@ import (
 )
 
 func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, ModifyConfig: func(file *config.Cluster) {
 			for nodeIndex := range file.Nodes {

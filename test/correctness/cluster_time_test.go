@@ -55,6 +55,7 @@ func (f *fixture) requireClusterTime(expectedOffset, duration time.Duration) {
 }
 
 func TestOneSiteCannotMoveClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		for site := range cluster.SiteCount {
@@ -85,6 +86,7 @@ func TestOneSiteCannotMoveClusterTime(t *testing.T) {
 }
 
 func TestClusterTimeFollowsAllClocksBackOnlyAtAReset(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		followOffsets := func(nodeIndexes []int) {
@@ -115,6 +117,7 @@ func (f *fixture) stepWallClocks(offset time.Duration, nodeIndexes ...int) {
 }
 
 func TestLargeStepsOfWallClocksDoNotMoveClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		for _, nodeIndexes := range [][]int{slices.Concat(f.ListSite(0), f.ListSite(1)), f.ListNodes()} {
@@ -142,6 +145,7 @@ func newFixtureWithSiteClocks(t *testing.T, siteOffsets *[cluster.SiteCount]atom
 }
 
 func TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var siteOffsets [cluster.SiteCount]atomic.Int64
 		f := newFixtureWithSiteClocks(t, &siteOffsets)
@@ -159,6 +163,7 @@ func TestRestartOfOneSiteConfirmsTheCorrectionOfAllClocks(t *testing.T) {
 }
 
 func TestRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var siteOffsets [cluster.SiteCount]atomic.Int64
 		f := newFixtureWithSiteClocks(t, &siteOffsets)

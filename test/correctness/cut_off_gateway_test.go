@@ -13,6 +13,7 @@ import (
 )
 
 func TestKeyChangesReachAGatewayThatIsCutOffFromControl(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 4})
 		f.requireSuccess(http.MethodPut, "key", "content")

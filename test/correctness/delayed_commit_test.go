@@ -16,6 +16,7 @@ import (
 )
 
 func TestCompletionAcceptsAPartThatIsSentAgain(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		f := newDelayingFixture(t, &isDelayed, 50*time.Millisecond)
@@ -33,6 +34,7 @@ func TestCompletionAcceptsAPartThatIsSentAgain(t *testing.T) {
 }
 
 func TestDelayedPutChangesLastModified(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		var f *fixture

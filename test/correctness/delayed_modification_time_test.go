@@ -101,6 +101,7 @@ func TestReadDuringAStalledPutReturnsNoDateThatThePutShares(t *testing.T) {
 }
 
 func TestReadRaisesADelayedPutAtALeaderWithoutClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		var f *fixture
@@ -149,6 +150,7 @@ func TestDateFollowsLastModifiedOnlyOnceTheSecondIsClosed(t *testing.T) {
 }
 
 func TestDateDoesNotFollowALastModifiedFarInTheFuture(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		row := &indexpb.Object{VersionId: 1, ModifiedMs: time.Now().Add(time.Hour).UnixMilli()}
@@ -207,6 +209,7 @@ func TestDateConditionsSeeARestoredVersion(t *testing.T) {
 }
 
 func TestSmallStepBackOfAllClocksRepeatsNoLastModified(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const offset = -8 * time.Second
 		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})

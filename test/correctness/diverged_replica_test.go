@@ -149,6 +149,7 @@ func TestOneDivergedIndexReplicaLosesNoObject(t *testing.T) {
 
 // A range move copies the diverged leader's rows to all nine new replicas, and deletes the eight correct ones.
 func TestRangeMoveDoesNotCopyDivergedReplica(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, IndexCells: 2})
 		keys := f.divergeIndexReplica()
@@ -163,6 +164,7 @@ func TestRangeMoveDoesNotCopyDivergedReplica(t *testing.T) {
 
 // The same fault in one control store. The sweep takes the shard files of an unknown extent for strays.
 func TestOneDivergedControlReplicaLosesNoObject(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const storeName, gatewayIndex = node.ControlStoreDirectory, 11
 		// The sweep runs every 30 collection intervals: 30 minutes by default, and 1 minute here.

@@ -31,6 +31,7 @@ func (f *fixture) listExportedFindings() (findingIDs []string) {
 }
 
 func TestCellWithoutQuorumOrReplicasIsReported(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, IndexCells: 2})
 		keys := f.putObjects(0, "photo", 1)
@@ -81,6 +82,7 @@ func TestCellWithoutQuorumOrReplicasIsReported(t *testing.T) {
 }
 
 func TestDanglingEntryIsReportedUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		key := index.Key{BucketID: f.BucketID, Name: f.putObjects(0, "photo", 1)[0]}
@@ -105,6 +107,7 @@ func TestDanglingEntryIsReportedUntilItIsReplaced(t *testing.T) {
 }
 
 func TestStoppedSiteIsOneFinding(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.putObjects(0, "before", 2)
@@ -121,6 +124,7 @@ func TestStoppedSiteIsOneFinding(t *testing.T) {
 }
 
 func TestOnlyOneOfConcurrentSiteMaintenancesIsApproved(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		// The latency makes all requests take their snapshots before the first commit.
 		f := newFixture(t, testcluster.Options{Seed: 1, SiteRTT: 20 * time.Millisecond})

@@ -32,6 +32,7 @@ func (f *fixture) sendDelayedBody(method, key, content string, beforeBody func()
 }
 
 func TestKeyChangeAppliesToARequestInProgress(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.putVersions("key", "content")

@@ -17,6 +17,7 @@ import (
 
 // A copy that takes more than 5 s sends its response headers before its commit.
 func TestLongCopyReturnsItsVersionID(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isCopying, suspendsVersioning atomic.Bool
 		var f *fixture
@@ -56,6 +57,7 @@ func TestLongCopyReturnsItsVersionID(t *testing.T) {
 }
 
 func TestStalledCopySendsItsStatusAndEndsWithItsClient(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		f := newDelayingFixture(t, &isDelayed, 9*time.Second)

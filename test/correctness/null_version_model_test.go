@@ -13,8 +13,10 @@ import (
 )
 
 func TestNullVersionsTagsAndDateConditionsAreLinearizable(t *testing.T) {
+	t.Parallel()
 	for name, isSuspended := range map[string]bool{"unversioned": false, "suspended": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { checkNullVersionWorkload(t, isSuspended) })
 		})
 	}

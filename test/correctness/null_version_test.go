@@ -28,6 +28,7 @@ func (f *fixture) newScopedClient() *fixture {
 }
 
 func TestDeletionOfNullVersionWithStaleMapHidesNoOtherVersion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		scoped := f.newScopedClient()

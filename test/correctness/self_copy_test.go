@@ -22,6 +22,7 @@ func (f *fixture) startRequest(gatewayIndex int, method, key, content string, he
 }
 
 func TestSelfCopyOfNullVersionDoesNotUndoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		f := newDelayingFixture(t, &isDelayed, time.Second)
@@ -51,6 +52,7 @@ func TestSelfCopyOfNullVersionDoesNotUndoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestOneOfTwoSelfCopiesWithADateConditionSucceeds(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.putVersions("key", "content")
@@ -71,6 +73,7 @@ func TestOneOfTwoSelfCopiesWithADateConditionSucceeds(t *testing.T) {
 
 // The tags are deleted during the copy's read, which takes a round trip between sites, so the deletion commits first.
 func TestSelfCopyReplacesTagsOfAConcurrentChange(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		for _, gatewayIndex := range f.ListNodes() {
@@ -89,6 +92,7 @@ func TestSelfCopyReplacesTagsOfAConcurrentChange(t *testing.T) {
 }
 
 func TestRepeatedCopyDoesNotNameTheSourceOfItsFirstAttempt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isDelayed atomic.Bool
 		f := newDelayingFixture(t, &isDelayed, time.Second)

@@ -41,6 +41,7 @@ func (f *fixture) sendPresignedGet(gatewayIndex int, signingTime time.Time) int 
 }
 
 func TestExpiredURLIsRefusedWithoutClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithoutClusterTime(t)
 		if status := f.sendPresignedGet(0, time.Now().Add(-2*time.Hour)); status != http.StatusServiceUnavailable {
@@ -53,6 +54,7 @@ func TestExpiredURLIsRefusedWithoutClusterTime(t *testing.T) {
 }
 
 func TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithoutClusterTime(t)
 		for gatewayIndex := range 2 {
@@ -70,6 +72,7 @@ func TestGatewayIsReadyAfterTwoSitesRestartWithDifferentClocks(t *testing.T) {
 }
 
 func TestDeletionWaitsForClusterTime(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithoutClusterTime(t)
 		if actual := f.sendRequest(1, http.MethodDelete, "key", ""); actual.status != http.StatusServiceUnavailable {

@@ -139,6 +139,7 @@ func TestRuleDeletesFromAnUnversionedBucketUnlessSuspendedOrRemoved(t *testing.T
 
 // The ranges have the configuration and the gateways' maps do not, as while a map update is delayed.
 func TestGatewayWithStaleMapDestroysNoVersion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "key", "original")
@@ -159,6 +160,7 @@ func TestGatewayWithStaleMapDestroysNoVersion(t *testing.T) {
 
 // Control has the configuration and the ranges do not, as after a crash during PutBucketVersioning.
 func TestReportedVersioningIsInEffect(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "key", "original")
@@ -177,6 +179,7 @@ func TestReportedVersioningIsInEffect(t *testing.T) {
 
 // Control has the rule and the ranges do not, as after a failed PutBucketLifecycleConfiguration. No client reads it.
 func TestRuleOfAFailedRequestTakesEffect(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
 		f.requireSuccess(http.MethodPut, "key", "content")
