@@ -44,6 +44,7 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
 	var isConfirmed, releases, discardsKeys, trustsSingleSurvivor bool
 	var salvagePath string
+	var history historyFlag
 	var lostNodeNames []string
 	command := &cobra.Command{
 		Use: "recover", Short: "Restore lost metadata from the data drives", Args: cobra.NoArgs,
@@ -56,7 +57,8 @@ nodes that cannot start again with --lost.
 
 The last 10 s of writes may be lost, revocations of access keys among them. Do not run it while the
 index drives are only unmounted, and never mount the old ones afterwards. Garbage collection stays
-suspended until --release. See docs/recovery.md.
+suspended until --release. If voters were restored from copies and have served, it lists the
+histories of the log, and needs --history to select one. See docs/recovery.md.
 
 It uses the admin certificate in the security directory, and works without a control quorum.`,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -68,6 +70,7 @@ It uses the admin certificate in the security directory, and works without a con
 					return releaseHold(command, flags, client)
 				}
 				client.TrustsSingleSurvivor = trustsSingleSurvivor
+				client.HistoryMs = int64(history)
 				if discardsKeys {
 					client.ReplacementKey = generateReplacementKey(command.ErrOrStderr())
 				}
@@ -84,10 +87,33 @@ It uses the admin certificate in the security directory, and works without a con
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
 	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys that root-key.json does not decrypt, and print a new administrator's key")
 	command.Flags().BoolVar(&trustsSingleSurvivor, "trust-single-survivor", false, "copy the rows of the newest surviving replica although nothing confirms them")
+	command.Flags().Var(&history, "history", historyFlagUsage)
 	addLostFlag(command, flags, &lostNodeNames)
 	command.MarkFlagsMutuallyExclusive("confirm", "release")
 	command.MarkFlagsMutuallyExclusive("lost", "release")
+	command.MarkFlagsMutuallyExclusive("history", "release")
 	return command
+}
+
+const historyFlagUsage = "if the log has several histories, use the one that the command lists with this `time`, or 'latest'"
+
+// historyFlag is recovery.Client.HistoryMs as a pflag.Value.
+type historyFlag int64
+
+func (*historyFlag) String() string { return "" }
+func (*historyFlag) Type() string   { return "time" }
+
+func (f *historyFlag) Set(text string) error {
+	if strings.EqualFold(text, "latest") {
+		*f = recovery.LatestHistoryMs
+		return nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil || parsed.UnixMilli() <= 0 {
+		return errors.New("expected 'latest' or a time such as 2027-01-08T13:00:00Z")
+	}
+	*f = historyFlag(parsed.UnixMilli())
+	return nil
 }
 
 func addLostFlag(command *cobra.Command, flags *adminFlags, names *[]string) {
@@ -263,7 +289,7 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 		fmt.Fprintln(output, "  WARNING: the log may have two histories, as after a restore from copies, and rows of the discarded one may have replaced later ones.")
 	}
 	if result.HasDiscardedChanges {
-		fmt.Fprintln(output, "  WARNING: the log has two histories, as after a restore from copies. Only the one that was served last was recovered; the writes of the other are missing, whatever the recovery point.")
+		fmt.Fprintln(output, "  WARNING: the log has two histories, as after a restore from copies. Only one was recovered; the writes of the other are missing, whatever the recovery point.")
 	}
 	if result.LostAccessKeyCount > 0 {
 		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)

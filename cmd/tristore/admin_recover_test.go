@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
 )
 
 func TestRecoveryFromSurvivorsPrintsNoZeroTime(t *testing.T) {
@@ -35,5 +36,19 @@ func TestGapInTheLogIsReportedByFinishedAndUnfinishedRecoveries(t *testing.T) {
 	}
 	if err := describeUnfinishedRecovery(report, errors.New("interrupted")); !strings.Contains(err.Error(), "from a to b") {
 		t.Errorf("the error is %q, expected the gap", err)
+	}
+}
+
+func TestEachListedHistoryIsAValueOfTheFlag(t *testing.T) {
+	fork := &recovery.ForkError{Store: "index", Heads: []*recoverypb.Head{{StartMs: 5001, LastMs: 9000}, {StartMs: 1000, LastMs: 4321, LastWriteMs: 4000}}}
+	lines := strings.Split(fork.Error(), "\n")[1:]
+	for index, expected := range []historyFlag{4321, recovery.LatestHistoryMs} {
+		var actual historyFlag
+		if err := actual.Set(strings.Fields(lines[index])[1]); err != nil || actual != expected {
+			t.Errorf("the line %q gives %d and the error %v, expected %d", lines[index], actual, err, expected)
+		}
+	}
+	if new(historyFlag).Set("30m") == nil {
+		t.Error("a duration was accepted")
 	}
 }

@@ -21,6 +21,7 @@ import (
 func newUndeleteCommand(flags *adminFlags) *cobra.Command {
 	request := recovery.UndeleteRequest{ScratchFS: vfs.Default}
 	var timeText string
+	var history historyFlag
 	command := &cobra.Command{
 		Use: "undelete BUCKET", Short: "Copy back the objects that were deleted since a time", Args: cobra.ExactArgs(1),
 		Long: `Copy back the objects that were deleted since a time.
@@ -45,13 +46,17 @@ With --json it prints one JSON object for each object or version.`,
 			}
 			defer os.RemoveAll(directory)
 			request.ScratchDirectory = filepath.Join(directory, "log")
-			return flags.runWithRecoveryClient(command, func(client *recovery.Client) error { return undeleteObjects(command, flags, client, request) })
+			return flags.runWithRecoveryClient(command, func(client *recovery.Client) error {
+				client.HistoryMs = int64(history)
+				return undeleteObjects(command, flags, client, request)
+			})
 		},
 	}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "select the keys with this `prefix`")
 	command.Flags().StringVar(&timeText, "time", "", "undo the deletions since this `time`: RFC 3339, or a duration before now such as 30m")
 	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "list the objects, and copy nothing")
 	command.Flags().BoolVar(&request.Overwrites, "overwrite", false, "also replace the keys that exist again")
+	command.Flags().Var(&history, "history", historyFlagUsage+"; the default is the running one")
 	return command
 }
 

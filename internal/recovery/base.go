@@ -98,7 +98,7 @@ func (s *Service) readSurvivor(ctx context.Context, request *recoverypb.Survivor
 	if len(request.StartKey) == 0 {
 		return nil, errors.New("start_key is empty")
 	}
-	view, position, err := openSurvivor(host, request.GroupId)
+	view, position, _, err := openSurvivor(host, request.GroupId)
 	if err != nil {
 		return nil, err
 	}
@@ -121,16 +121,16 @@ func (s *Service) readSurvivor(ctx context.Context, request *recoverypb.Survivor
 	return page, err
 }
 
-// openSurvivor returns a view of a replica, which the caller closes, and its position.
-func openSurvivor(host *replication.Host, groupID uint64) (*replication.View, *backuppb.Position, error) {
-	view, err := host.ReadSurvivor(groupID)
+// openSurvivor returns a view of a replica, which the caller closes, with its position and its change digest.
+func openSurvivor(host *replication.Host, groupID uint64) (view *replication.View, position *backuppb.Position, digest uint64, err error) {
+	view, err = host.ReadSurvivor(groupID)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	descriptor, appliedIndex, err := view.ReadPosition()
+	descriptor, applied, err := view.ReadChangeDigest()
 	if err != nil {
 		view.Close()
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	return view, &backuppb.Position{Generation: descriptor.Generation, Index: appliedIndex}, nil
+	return view, &backuppb.Position{Generation: descriptor.Generation, Index: applied.Index}, applied.Value, nil
 }

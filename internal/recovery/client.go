@@ -41,6 +41,8 @@ type Client struct {
 	ReplacementKey *clusterpb.AccessKey
 	// TrustsSingleSurvivor lets a recovery copy the rows of a replica that nothing confirms. See ErrSingleSurvivor.
 	TrustsSingleSurvivor bool
+	// HistoryMs, if not zero, selects one of the histories of a ForkError. It has no effect on keys with one history.
+	HistoryMs int64
 
 	transport *rpc.Transport
 	control   *controlclient.Client

@@ -45,13 +45,8 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 	if err := found.inventory.CheckCompleteness(clusterMap); err != nil {
 		return err
 	}
-	bases, err := assignBases([]*backuppb.KeySpan{{}}, u.listBases(found))
-	if err != nil {
-		return err
-	}
-	source := baseReader{transport: u.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetBucketSpan()} }
-	return withHistory(ctx, source, bases, listRowSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
+	return u.withHistory(ctx, backup.ControlSchema, found, &backuppb.KeySpan{}, listRowSpans, func(h *history) error {
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}

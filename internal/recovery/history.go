@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,8 +42,10 @@ const (
 // The log can exceed memory, so a scratch database sorts it. A scratch key is the row's key, escaped so that
 // the order of rows is kept, and then the change's order. The value is the time and the encoded change.
 type history struct {
-	baseReader
-	bases []*recoverypb.Base
+	historyRequest
+	// chain is nil if the legacy rules select the changes.
+	chain *chainState
+	legacyState
 	// rowSpans is sorted, and selects the rows of interest.
 	rowSpans []baseRowSpan
 	scratch  *pebblestore.Store
@@ -52,25 +53,14 @@ type history struct {
 	visitDeletion deletionVisitor
 	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
 	manifests []*backuppb.Manifest
-	// forks selects the links and batches that are ignored.
-	forks forkVerdict
 
-	mutex       sync.Mutex // Guards the following fields while the log is read.
-	links       map[*recoverypb.Base]linkSet
-	leaderships leadershipTable
-	localRows   map[localRowID]localChange
+	mutex     sync.Mutex // Guards the following fields while the log is read.
+	links     map[*recoverypb.Base]linkSet
+	localRows map[localRowID]localChange
 	// undecodable has the first such stripe of each extent of the log.
 	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
 	lastLegacyChangeMs int64
-	// lastChangeMs is the time of the newest batch of any range that has changed a row other than a group-local one.
-	lastChangeMs int64
-	// lastChangeMsByIncarnation is lastChangeMs for the batches of each incarnation.
-	lastChangeMsByIncarnation map[uint64]int64
-	// hasDiscardedChanges reports that forks has removed a change which the ForkVersion of its base does not supersede.
-	hasDiscardedChanges bool
-	// hasDiscardedBatch reports a replayed batch for which isBatchDiscarded holds. It requires a history with one base.
-	hasDiscardedBatch bool
 	// lastPosition is nil, or the encoded position after which changes are ignored.
 	lastPosition []byte
 }
@@ -89,37 +79,40 @@ type localChange struct {
 	position *backuppb.Position
 }
 
-// withHistory reads the changes that follow bases, of the rows that listRowSpans selects, and calls use. bases
-// are disjoint and in key order. It replaces scratchDirectory, and removes it afterwards. If the log has a discarded
-// history, it is read again without that one, and the history can have other bases.
-func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
-	filesystem vfs.FS, scratchDirectory string, use func(*history) error,
-) error {
-	var forks forkVerdict
-	err := newHistory(reader, bases, listRowSpans, forks).useLog(ctx, filesystem, scratchDirectory, func(h *history) (err error) {
-		if h.forks = h.judgeForks(); len(h.forks.truncations) == 0 {
-			return use(h)
-		}
-		bases, err = h.replaceDiscardedBases(ctx)
-		forks = h.forks
-		return err
-	})
-	if err != nil || forks.truncations == nil {
-		return err
-	}
-	return newHistory(reader, bases, listRowSpans, forks).useLog(ctx, filesystem, scratchDirectory, use)
+// historyRequest selects the changes of a history.
+type historyRequest struct {
+	baseReader
+	// bases are disjoint and in key order.
+	bases []*recoverypb.Base
+	// listRowSpans selects the rows of interest.
+	listRowSpans func(*backuppb.KeySpan) []replication.Span
+	choice       historyChoice
+	// scratchDirectory is replaced, and removed afterwards.
+	scratchFS        vfs.FS
+	scratchDirectory string
+	// storageNodeIDs, if any, are asked again for the files of extents that are undecodable.
+	storageNodeIDs []uint32
+	clusterID      uint64
 }
 
-func newHistory(reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span, forks forkVerdict) *history {
-	h := &history{
-		baseReader: reader, bases: bases, forks: forks,
-		links: map[*recoverypb.Base]linkSet{}, leaderships: leadershipTable{}, localRows: map[localRowID]localChange{},
-		lastChangeMsByIncarnation: map[uint64]int64{},
+// withHistory reads the changes that follow the bases of request, and calls use. If the log has a discarded history,
+// it is read again without that one, and the history can have other bases.
+func withHistory(ctx context.Context, request historyRequest, use func(*history) error) error {
+	if areChained(request.bases) {
+		return useChainedLog(ctx, request, use)
 	}
-	for _, base := range bases {
+	return useLegacyLog(ctx, request, use)
+}
+
+func areChained(bases []*recoverypb.Base) bool {
+	return !slices.ContainsFunc(bases, func(base *recoverypb.Base) bool { return !base.IsChained })
+}
+
+func newHistory(request historyRequest) *history {
+	h := &history{historyRequest: request, links: map[*recoverypb.Base]linkSet{}, localRows: map[localRowID]localChange{}}
+	for _, base := range h.bases {
 		h.links[base] = linkSet{}
-		h.leaderships.addCheckpoint(base.Checkpoint)
-		for _, span := range listRowSpans(base.Span) {
+		for _, span := range h.listRowSpans(base.Span) {
 			h.rowSpans = append(h.rowSpans, baseRowSpan{span, base})
 		}
 	}
@@ -127,8 +120,9 @@ func newHistory(reader baseReader, bases []*recoverypb.Base, listRowSpans func(*
 	return h
 }
 
-// useLog sorts the log in scratchDirectory, and calls use.
-func (h *history) useLog(ctx context.Context, filesystem vfs.FS, scratchDirectory string, use func(*history) error) error {
+// useLog sorts the log in the scratch directory, and calls use.
+func (h *history) useLog(ctx context.Context, use func(*history) error) error {
+	filesystem, scratchDirectory := h.scratchFS, h.scratchDirectory
 	err := filesystem.RemoveAll(scratchDirectory)
 	if err != nil {
 		return err
@@ -140,6 +134,9 @@ func (h *history) useLog(ctx context.Context, filesystem vfs.FS, scratchDirector
 		return fmt.Errorf("open the scratch database in %s: %w", scratchDirectory, err)
 	}
 	err = h.readLog(ctx, h.inventory)
+	if err == nil {
+		err = h.rereadUndecodableExtents(ctx)
+	}
 	if err == nil {
 		err = use(h)
 	}
@@ -184,18 +181,12 @@ func (h *history) findBases(keys *backuppb.KeySpan) []*recoverypb.Base {
 }
 
 // isBatchReplayed reports whether the batch that ends at position and newestMs follows base, or is too recent to be skipped.
-// mapVersion is that of its change set.
-func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestMs int64, mapVersion uint64) bool {
-	return mapVersion >= base.ForkVersion && (position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs)
+func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestMs int64) bool {
+	return position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs
 }
 
-// maxCommitDelay is the age at which an entry is presumed to be either committed or dropped.
-const maxCommitDelay = 5 * time.Second
-
-// isBatchDiscarded reports whether a batch follows the checkpoint of base by position, but precedes it by time. After a
-// fork, that indicates the discarded history. It depends on clocks, so it only causes a warning.
-func isBatchDiscarded(base *recoverypb.Base, position *backuppb.Position, newestMs int64) bool {
-	return base.ForkVersion != 0 && position.IsAfter(base.Position) && newestMs+maxCommitDelay.Milliseconds() < base.Checkpoint.GetStartMs()
+func getIncarnation(position *backuppb.Position) uint64 {
+	return replication.GetIncarnation(position.GetGeneration())
 }
 
 func (h *history) addChangeSet(message []byte, extentID uint64) error {
@@ -203,46 +194,16 @@ func (h *history) addChangeSet(message []byte, extentID uint64) error {
 	if err := set.UnmarshalVT(message); err != nil {
 		return err
 	}
-	for _, batch := range h.forks.removeDiscarded(set) {
-		isCurrent := func(base *recoverypb.Base) bool {
-			return !base.IgnoresLog && set.MapVersion >= base.ForkVersion && getIncarnation(batch.Position) >= getIncarnation(base.Position)
-		}
-		if slices.ContainsFunc(h.findBases(batch.Span), isCurrent) && hasKeyChange(batch) {
-			h.mutex.Lock()
-			h.hasDiscardedChanges = true
-			h.mutex.Unlock()
-		}
-	}
-	h.addLinks(set, extentID)
 	writes := h.scratch.Database().NewBatch()
 	defer writes.Close()
-	for _, batch := range set.Batches {
-		newestMs := batch.FindNewestTimeMs()
-		h.updateLastChange(batch, newestMs)
-		isReplayed := func(base *recoverypb.Base) bool {
-			return isBatchReplayed(base, batch.Position, newestMs, set.MapVersion)
-		}
-		if !slices.ContainsFunc(h.findBases(batch.Span), isReplayed) {
-			continue
-		}
-		if len(h.bases) == 1 && isBatchDiscarded(h.bases[0], batch.Position, newestMs) {
-			h.mutex.Lock()
-			h.hasDiscardedBatch = true
-			h.mutex.Unlock()
-		}
-		if err := h.addBatch(writes, batch, set.MapVersion); err != nil {
-			return err
-		}
+	addSet := h.addChainedSet
+	if h.chain == nil {
+		addSet = h.addLegacySet
+	}
+	if err := addSet(writes, set, extentID); err != nil {
+		return err
 	}
 	return h.scratch.Commit(writes, pebble.NoSync)
-}
-
-func (h *history) updateLastChange(batch *backuppb.ChangeBatch, newestMs int64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if incarnation := getIncarnation(batch.Position); newestMs > h.lastChangeMsByIncarnation[incarnation] && hasKeyChange(batch) {
-		h.lastChangeMs, h.lastChangeMsByIncarnation[incarnation] = max(h.lastChangeMs, newestMs), newestMs
-	}
 }
 
 // hasKeyChange reports whether batch changes a row other than a group-local one, or is malformed.
@@ -254,21 +215,22 @@ func hasKeyChange(batch *backuppb.ChangeBatch) (isFound bool) {
 	return isFound || err != nil
 }
 
-func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, mapVersion uint64) error {
+// addBatch adds the changes of batch to the rows that belong to both base and keys.
+func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, base *recoverypb.Base, keys *backuppb.KeySpan) error {
 	var changes []replication.Change
 	err := backup.VisitChanges(batch.Changes, func(change replication.Change) error {
 		changes = append(changes, change)
 		return nil
 	})
-	newestMs := batch.FindNewestTimeMs()
+	keys = keys.Intersect(base.Span)
+	rowSpans := h.listRowSpans(keys)
 	var key, value []byte
 	for index, change := range changes {
 		if replication.IsLocalRow(change.Key) {
-			h.addLocalChange(batch, change)
+			h.addLocalChange(keys, batch.Position, change)
 			continue
 		}
-		spanIndex := sort.Search(len(h.rowSpans), func(index int) bool { return bytes.Compare(change.Key, h.rowSpans[index].End) < 0 })
-		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !isBatchReplayed(h.rowSpans[spanIndex].base, batch.Position, newestMs, mapVersion) {
+		if !slices.ContainsFunc(rowSpans, func(span replication.Span) bool { return containsRow(span, change.Key) }) {
 			continue
 		}
 		key = append(appendEscapedKey(key[:0], change.Key), 0, 1)
@@ -295,12 +257,12 @@ func appendEscapedKey(escaped, key []byte) []byte {
 	return escaped
 }
 
-func (h *history) addLocalChange(batch *backuppb.ChangeBatch, change replication.Change) {
-	id := localRowID{string(batch.Span.GetStart()), string(batch.Span.GetEnd()), string(change.Key)}
+func (h *history) addLocalChange(keys *backuppb.KeySpan, position *backuppb.Position, change replication.Change) {
+	id := localRowID{string(keys.GetStart()), string(keys.GetEnd()), string(change.Key)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.localRows[id].position.IsAfter(batch.Position) {
+	if !h.localRows[id].position.IsAfter(position) {
 		copied := replication.Change{Kind: change.Kind, Key: []byte(id.key), Value: bytes.Clone(change.Value)}
-		h.localRows[id] = localChange{copied, batch.Span, batch.Position}
+		h.localRows[id] = localChange{copied, keys, position}
 	}
 }

@@ -21,12 +21,20 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
+func makeHistoryRequest(scratchFS vfs.FS, bases ...*recoverypb.Base) historyRequest {
+	return historyRequest{bases: bases, listRowSpans: backup.IndexSchema.ListRowSpans, scratchFS: scratchFS, scratchDirectory: "scratch"}
+}
+
+// newJudgedHistory returns a history of which the legacy rules need only the leaderships.
+func newJudgedHistory(base *recoverypb.Base, state legacyState) *history {
+	return &history{historyRequest: makeHistoryRequest(nil, base), legacyState: state}
+}
+
 // useEmptyHistory calls use with the history of an empty checkpoint of the whole index.
 func useEmptyHistory(t *testing.T, use func(h *history, base *recoverypb.Base) error) {
 	t.Helper()
 	base := &recoverypb.Base{Position: &backuppb.Position{Generation: 1}, Checkpoint: &backuppb.Manifest{}}
-	err := withHistory(t.Context(), baseReader{}, []*recoverypb.Base{base}, backup.IndexSchema.ListRowSpans, vfs.NewMem(), "scratch",
-		func(h *history) error { return use(h, base) })
+	err := withHistory(t.Context(), makeHistoryRequest(vfs.NewMem(), base), func(h *history) error { return use(h, base) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -180,7 +188,7 @@ func TestHistoryFailsIfItsScratchDirectoryIsFull(t *testing.T) {
 			return nil
 		}))
 		base := &recoverypb.Base{Checkpoint: &backuppb.Manifest{}}
-		err := withHistory(t.Context(), baseReader{}, []*recoverypb.Base{base}, backup.IndexSchema.ListRowSpans, filesystem, "scratch", func(h *history) (err error) {
+		err := withHistory(t.Context(), makeHistoryRequest(filesystem, base), func(h *history) (err error) {
 			isFull.Store(true)
 			changes := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: []byte("o"), Value: make([]byte, 1<<20)})
 			for index := uint64(1); err == nil && index<<20 < 8*scratchMemTableBytes; index++ {

@@ -23,34 +23,16 @@ type linkID struct {
 	isDurable bool
 }
 
-func (h *history) addLinks(set *backuppb.ChangeSet, extentID uint64) {
-	var legacyMs int64
-	if set.StoreId == 0 { // Its links have no times.
-		for _, batch := range set.Batches {
-			legacyMs = max(legacyMs, batch.TimeMs)
-		}
+func (h *history) addLink(base *recoverypb.Base, link *backuppb.Link, isDurable bool) {
+	kept := &backuppb.Link{Span: link.Span, CompleteMs: cluster.DiscardFutureTime(link.CompleteMs, time.Now().UnixMilli())}
+	if link.Last.IsAfter(base.Position) { // Otherwise the base has its changes, so only its time matters.
+		kept.Previous, kept.Last = link.Previous, link.Last
 	}
+	id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last)), isDurable}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastLegacyChangeMs = max(h.lastLegacyChangeMs, legacyMs)
-	for _, link := range set.Links {
-		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
-		if link.Leadership != nil {
-			h.leaderships.addLink(link, extentID, set.MapVersion)
-		}
-		for _, base := range h.findBases(link.Span) {
-			if set.MapVersion < base.ForkVersion {
-				continue
-			}
-			kept := &backuppb.Link{Span: link.Span, Previous: link.Previous, Last: link.Last, CompleteMs: link.CompleteMs}
-			if !link.Last.IsAfter(base.Position) { // The base has its changes, so only its time matters.
-				kept = &backuppb.Link{Span: link.Span, CompleteMs: link.CompleteMs}
-			}
-			id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last)), set.StoreId != 0}
-			if kept.CompleteMs >= h.links[base][id].GetCompleteMs() {
-				h.links[base][id] = kept
-			}
-		}
+	if kept.CompleteMs >= h.links[base][id].GetCompleteMs() {
+		h.links[base][id] = kept
 	}
 }
 

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -51,7 +52,7 @@ func (s surveys) mapSurvivorPositions(spans []*backuppb.KeySpan) map[[2]uint64]*
 // listCheckpointBases converts manifests, and keeps their order.
 func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Base) {
 	for _, manifest := range manifests {
-		bases = append(bases, &recoverypb.Base{Span: manifest.Span, Position: manifest.Position, CellId: manifest.CellId, Checkpoint: manifest})
+		bases = append(bases, &recoverypb.Base{Span: manifest.Span, Position: manifest.Position, CellId: manifest.CellId, Checkpoint: manifest, Digest: manifest.Digest})
 	}
 	return bases
 }
@@ -60,17 +61,17 @@ func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Ba
 // replica, so it precedes a survivor at the same position.
 func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
 	bases := listCheckpointBases(manifests)
-	basesByState := map[[3]uint64]*recoverypb.Base{}
+	basesByState := map[[4]uint64]*recoverypb.Base{}
 	for _, nodeID := range slices.Sorted(maps.Keys(s)) {
 		for _, survivor := range s[nodeID].Replicas {
 			descriptor := survivor.GroupDescriptor
-			state := [3]uint64{descriptor.GroupId, descriptor.Generation, survivor.Position.GetIndex()}
+			state := [4]uint64{descriptor.GroupId, descriptor.Generation, survivor.Position.GetIndex(), survivor.Digest}
 			switch base := basesByState[state]; {
 			case survivor.Position.GetGeneration() != descriptor.Generation:
 			case base == nil:
 				basesByState[state] = &recoverypb.Base{
 					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, LastChange: survivor.LastChange, CellId: descriptor.CellId,
-					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId,
+					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId, Digest: survivor.Digest,
 				}
 				bases = append(bases, basesByState[state])
 			case len(base.WitnessNodeIds) < maxWitnesses:
@@ -117,24 +118,24 @@ func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manife
 		}
 	}
 	for _, base := range bases {
-		base.ForkVersion, base.IsTrusted = findForkVersion(base, manifests), c.TrustsSingleSurvivor
+		base.ForkVersion = findForkVersion(base, manifests)
+		base.IsTrusted = c.TrustsSingleSurvivor
+		base.IsChained = !base.IgnoresLog && hasChainedCheckpoints(base.Span, manifests)
+		if c.HistoryMs != 0 && !base.IsChained && !base.IgnoresLog {
+			return nil, errLegacyHistory
+		}
 	}
 	return bases, nil
 }
 
-// findForkVersion returns the last fork after which every key of base has a checkpoint that base includes, or zero.
-func findForkVersion(base *recoverypb.Base, manifests []*backuppb.Manifest) uint64 {
-	if base.Checkpoint != nil {
-		return base.Checkpoint.ForkVersion
-	}
-	included := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
-		return !manifest.Span.Overlaps(base.Span) || manifest.Position.IsAfter(base.Position)
+var errLegacyHistory = errors.New("--history needs checkpoints that were written at cluster version 6; repeat the command without it")
+
+// hasChainedCheckpoints reports whether the first of manifests for each of keys has a digest.
+func hasChainedCheckpoints(keys *backuppb.KeySpan, manifests []*backuppb.Manifest) bool {
+	overlapping := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool { return !manifest.Span.Overlaps(keys) })
+	return !slices.ContainsFunc(backup.AssignKeys(keys, overlapping, (*backuppb.Manifest).GetSpan), func(assignment backup.Assignment[*backuppb.Manifest]) bool {
+		return assignment.Candidate.GetDigest() == 0
 	})
-	var versions []uint64
-	for _, assignment := range backup.AssignKeys(base.Span, included, (*backuppb.Manifest).GetSpan) {
-		versions = append(versions, assignment.Candidate.GetForkVersion())
-	}
-	return slices.Min(versions)
 }
 
 // assignBases gives each key of spans the first of candidates that contains it.

@@ -341,8 +341,12 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	}
 	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
-	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
-		mayMixHistories = h.hasDiscardedBatch || !bases[0].IgnoresLog && slices.ContainsFunc(found.manifests, func(manifest *backuppb.Manifest) bool {
+	request := historyRequest{
+		baseReader: source, bases: bases, listRowSpans: listRowSpans, choice: historyChoice{timeMs: c.HistoryMs},
+		scratchFS: vfs.NewMem(), scratchDirectory: scratchDirectoryName,
+	}
+	err = withHistory(ctx, request, func(h *history) error {
+		mayMixHistories = h.hasDiscardedBatch || h.chain == nil && !bases[0].IgnoresLog && slices.ContainsFunc(found.manifests, func(manifest *backuppb.Manifest) bool {
 			return manifest.ForkVersion > h.bases[0].ForkVersion && !h.forks.isCheckpointDiscarded(manifest)
 		})
 		clusterMap, err = h.readMap(ctx)
@@ -549,7 +553,9 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	result.MayMixHistories = result.MayMixHistories || job.mayMixHistories
 	var mutex sync.Mutex
 	var calls errgroup.Group
+	fork := &ForkError{Store: job.store}
 	for nodeID, request := range requests {
+		request.HistoryMs = c.HistoryMs
 		request.Store = job.store
 		if job.store == backup.ControlStore {
 			request.ReplacementKey = c.ReplacementKey
@@ -564,6 +570,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 			mutex.Lock()
 			defer mutex.Unlock()
 			result.addResponse(response)
+			fork.Heads = append(fork.Heads, response.GetHeads()...)
 			result.hasUnreportedGroups = result.hasUnreportedGroups || err != nil && !isRefusal(err)
 			return err
 		})
@@ -577,7 +584,11 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		defer mutex.Unlock()
 		return fmt.Sprintf("%d %s rows are restored", result.RowCount+rowCount, job.store)
 	}
-	return result, c.runStep(describe, calls.Wait)
+	// The survivors can be judged only after a history is selected.
+	if err = c.runStep(describe, calls.Wait); len(fork.Heads) > 0 && (err == nil || isRefusal(err)) {
+		return result, fork
+	}
+	return result, err
 }
 
 // isRefusal reports whether a node has returned err before it restored any group from the log.
@@ -591,7 +602,7 @@ func newResult(bases []*recoverypb.Base, forkVersion uint64) *Result {
 		if base.Checkpoint == nil {
 			result.SurvivorCount++
 		}
-		if !base.IgnoresLog && base.ForkVersion < forkVersion {
+		if !base.IgnoresLog && !areChained(bases) && base.ForkVersion < forkVersion {
 			result.MayMixHistories = true
 		}
 	}

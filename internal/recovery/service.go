@@ -176,9 +176,14 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: status.IsAbandoned, LastIndex: status.LastIndex, LastTerm: status.LastTerm}
 		survivor.IsLeader = status.IsLeader
 		survivor.UnarchivedSinceMs = store.Backup.FindUnarchivedSinceMs(status.Descriptor.GroupId)
-		if view, position, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {
+		survivor.LacksDigest = !host.HasChangeDigest(status.Descriptor.GroupId)
+		if leadership := host.GetLeadership(status.Descriptor.GroupId); leadership != nil && status.IsLeader {
+			survivor.LeadershipId = leadership.ID
+		}
+		if view, position, digest, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {
 			view.Close()
 			survivor.Position = position
+			survivor.Digest = digest
 		}
 		if request.Store == backup.ControlStore { // Its position advances with every time record.
 			survivor.LastChange = store.Backup.FindLastChange(status.Descriptor.GroupId)
@@ -219,6 +224,10 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 		err = r.restoreBases(ctx, source, slices.DeleteFunc(slices.Clone(request.Bases), (*recoverypb.Base).GetIgnoresLog))
 	}
 	s.config.Logger.Warn("an operator recovered metadata from the data drives", "store", request.Store, "result", r.response, "error", err)
+	if fork, isFork := errors.AsType[*ForkError](err); isFork {
+		r.response.Heads = fork.Heads
+		return r.response, nil
+	}
 	return r.response, err
 }
 
@@ -226,10 +235,12 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 	if len(bases) == 0 {
 		return nil
 	}
-	return withHistory(ctx, source, bases, source.schema.ListRowSpans, r.config.FS, filepath.Join(r.config.Directory, scratchDirectoryName), func(h *history) error {
-		if err := h.rereadUndecodableExtents(ctx, r.listStorageNodeIDs(), r.request.Template.ClusterId); err != nil {
-			return err
-		}
+	request := historyRequest{
+		baseReader: source, bases: bases, listRowSpans: source.schema.ListRowSpans, choice: historyChoice{timeMs: r.request.HistoryMs},
+		scratchFS: r.config.FS, scratchDirectory: filepath.Join(r.config.Directory, scratchDirectoryName),
+		storageNodeIDs: r.listStorageNodeIDs(), clusterID: r.request.Template.ClusterId,
+	}
+	return withHistory(ctx, request, func(h *history) error {
 		if err := h.checkRequiredPositions(); err != nil {
 			return err
 		}
@@ -247,7 +258,8 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		if err := r.checkCallerVersion(ctx, h); err != nil {
 			return err
 		}
-		r.response.MayMixHistories, r.response.HasDiscardedChanges = h.forks.isAmbiguous, h.hasDiscardedChanges
+		r.response.MayMixHistories = h.forks.isAmbiguous || h.chain != nil && h.chain.hasUnprovedSurvivor
+		r.response.HasDiscardedChanges = h.hasDiscardedChanges || h.chain != nil && h.chain.hasDiscardedWrites
 		for _, base := range h.bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
@@ -288,6 +300,9 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 	spec := replication.RestoreSpec{Descriptor: r.request.Template.CloneVT()}
 	spec.Descriptor.StartKey = keys.Start
 	spec.Descriptor.EndKey = keys.End
+	if h.lastPosition == nil { // Otherwise the rows end before the history does.
+		spec.ChangeDigest = h.findLastDigest(base, keys)
+	}
 	var secretCipher *backup.SecretCipher
 	if r.request.Store == backup.ControlStore {
 		secretCipher = r.config.Cipher

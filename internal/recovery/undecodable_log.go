@@ -22,13 +22,13 @@ var errLogUnavailable = rpc.NewError(712, "needs storage nodes that do not answe
 // extentGetter is cluster.ExtentTable.GetExtent.
 type extentGetter func(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
 
-// rereadUndecodableExtents reads the extents with an acknowledged, undecodable stripe again if nodeIDs have more of their
+// rereadUndecodableExtents reads the extents with an acknowledged, undecodable stripe again if the storage nodes have more of their
 // files now. A listing is not atomic, so it can find only some files of an extent that a running store has just opened.
-func (h *history) rereadUndecodableExtents(ctx context.Context, nodeIDs []uint32, clusterID uint64) error {
-	if !slices.ContainsFunc(h.undecodable, func(stripe archive.UndecodableStripe) bool { return stripe.IsAcknowledged }) {
+func (h *history) rereadUndecodableExtents(ctx context.Context) error {
+	if len(h.storageNodeIDs) == 0 || !slices.ContainsFunc(h.undecodable, func(stripe archive.UndecodableStripe) bool { return stripe.IsAcknowledged }) {
 		return nil
 	}
-	current := archive.ListInventory(ctx, drive.NewClient(h.transport), nodeIDs, clusterID, 0, h.schema.LogKind)
+	current := archive.ListInventory(ctx, drive.NewClient(h.transport), h.storageNodeIDs, h.clusterID, 0, h.schema.LogKind)
 	extended := archive.Inventory{Shards: map[uint64][]drive.Shard{}}
 	for _, stripe := range h.undecodable {
 		known := h.inventory.Shards[stripe.ExtentID]
@@ -96,11 +96,7 @@ func (h *history) getArchivedExtent(ctx context.Context, extentID uint64) (*clus
 }
 
 // reportUndecodableStripes adds a gap for each extent whose acknowledged stripes may hide deletions to undo.
-// It can add to h, so it precedes every other use.
 func (u *undeletion) reportUndecodableStripes(ctx context.Context, h *history) error {
-	if err := h.rereadUndecodableExtents(ctx, u.listNodeIDs((*clusterpb.Roles).GetStorage), u.control.Map().Header.ClusterId); err != nil {
-		return err
-	}
 	stripes, err := h.listNeededStripes(ctx, u.request.Since.UnixMilli(), u.control.GetExtent)
 	for _, stripe := range stripes {
 		if gap := "that are in the undecodable " + stripe.String(); stripe.IsAcknowledged && !slices.Contains(u.gaps, gap) {

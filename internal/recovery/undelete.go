@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -120,16 +121,18 @@ type undeletion struct {
 	visit func(UndeletedObject)
 }
 
-// listBases prefers the newest checkpoint that precedes the first deletion, then the oldest of the others, and then none.
+// listReplayBases prefers the newest checkpoint that precedes the first deletion, then the oldest of the others, and then none.
 //
 // The log has the value of each deleted row, so it is replayed from the first deletion whatever the base. A checkpoint
 // supplies the values that a log of release 0.3.0 lacks. An earlier one also starts the chain of links, which
 // otherwise starts at the creation of the cluster.
-func (u *undeletion) listBases(found catalog) []*recoverypb.Base {
+func listReplayBases(manifests []*backuppb.Manifest, sinceMs int64) []*recoverypb.Base {
+	isWholeLogChained := len(manifests) > 0 && !slices.ContainsFunc(manifests, func(manifest *backuppb.Manifest) bool { return manifest.Digest == 0 })
 	var earlier, later []*recoverypb.Base
-	for _, base := range listCheckpointBases(found.manifests) {
+	for _, base := range listCheckpointBases(manifests) {
 		// A checkpoint includes the commits between its start and its marker.
-		if base.Checkpoint.StartMs <= u.request.Since.Add(-backup.LogInterval).UnixMilli() {
+		if base.Checkpoint.StartMs <= sinceMs-backup.LogInterval.Milliseconds() {
+			base.IsChained = base.Digest != 0
 			earlier = append(earlier, base)
 		} else {
 			base.Position = nil
@@ -139,18 +142,41 @@ func (u *undeletion) listBases(found catalog) []*recoverypb.Base {
 	slices.Reverse(later)
 	bases := slices.Concat(earlier, later, []*recoverypb.Base{{Span: &backuppb.KeySpan{}, Checkpoint: &backuppb.Manifest{}}})
 	for _, base := range bases {
-		base.ReplayFromMs = u.request.Since.UnixMilli()
+		base.ReplayFromMs = sinceMs
+		base.IsChained = base.IsChained || isWholeLogChained
 	}
 	return bases
+}
+
+// withHistory reads the log of the running history, or of the one that the operator has selected, from the first deletion on.
+func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, found catalog, keys *backuppb.KeySpan,
+	listRowSpans func(*backuppb.KeySpan) []replication.Span, use func(*history) error,
+) error {
+	bases, err := assignBases([]*backuppb.KeySpan{keys}, listReplayBases(found.manifests, u.request.Since.UnixMilli()))
+	if err != nil {
+		return err
+	}
+	if u.HistoryMs != 0 && !areChained(bases) {
+		return errLegacyHistory
+	}
+	choice := historyChoice{timeMs: u.HistoryMs, leadershipIDs: map[uint64]bool{}}
+	for _, survey := range u.surveyStores(ctx, schema.Store) {
+		for _, replica := range survey.Replicas {
+			choice.leadershipIDs[replica.LeadershipId] = replica.LeadershipId != 0
+		}
+	}
+	header := u.control.Map().Header
+	return withHistory(ctx, historyRequest{
+		baseReader: baseReader{transport: u.transport, schema: schema, inventory: found.inventory, forkVersion: header.ForkVersion},
+		bases:      bases, listRowSpans: listRowSpans, choice: choice,
+		scratchFS: u.request.ScratchFS, scratchDirectory: u.request.ScratchDirectory,
+		storageNodeIDs: u.listNodeIDs((*clusterpb.Roles).GetStorage), clusterID: header.ClusterId,
+	}, use)
 }
 
 func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket) error {
 	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
 	keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
-	bases, err := assignBases([]*backuppb.KeySpan{keys}, u.listBases(u.found))
-	if err != nil {
-		return err
-	}
 	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
 		u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
 	}
@@ -172,8 +198,7 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		})
 		return ctx.Err()
 	}
-	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory, forkVersion: u.control.Map().Header.ForkVersion}
-	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
+	err := u.withHistory(ctx, backup.IndexSchema, u.found, keys, listVersionSpans, func(h *history) error {
 		if h.forks.isAmbiguous || h.hasForkBeforeRecovery(u.request.Since.UnixMilli()) {
 			u.gaps = append(u.gaps, FormatSpan(keys)+", because the log has two histories and does not show which was served last")
 		}

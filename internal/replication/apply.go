@@ -135,10 +135,12 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 			batch.outcomes = nil
 		}
 		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
+			batch.entryStarts[i].digests = EntryDigests{Index: entry.GetIndex(), Before: task.applied.ChangeDigest, After: value}
 			task.applied.ChangeDigest = value
 			digests = append(digests, ChangeDigest{Index: entry.GetIndex(), Value: value})
 		}
 	}
+	batch.entryStarts = append(batch.entryStarts, entryStart{offset: batch.writes.Len(), timeMs: batch.entryStarts[len(task.entries)-1].timeMs})
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}

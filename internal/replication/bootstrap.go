@@ -115,15 +115,15 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}
-	h.startCreatedGroup(batch).getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
+	h.startCreatedGroup(batch, initialChangeDigest).getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
 	return nil
 }
 
 // startCreatedGroup commits batch with the initial state of its descriptor's group, whose first replica is local and leads.
-func (h *Host) startCreatedGroup(batch *Batch) *replica {
+func (h *Host) startCreatedGroup(batch *Batch, changeDigest uint64) *replica {
 	descriptor := batch.descriptor
 	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest})
+	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest, ChangeDigest: changeDigest})
 	failStoreOnError(h.store.commit(batch, pebble.Sync))
 	h.config.Observer.ObserveCreation(descriptor, initialIndex)
 	r.startNewGroup(leaderID, true)

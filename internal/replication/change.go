@@ -29,12 +29,18 @@ type Change struct {
 	Key, Value []byte
 	// TimeMs is zero, or the commit time of its entry as the leader has estimated it. It is equal on all replicas.
 	TimeMs int64
+	// Entry is zero for a write of StateMachine.Flush, and in a group without a change digest.
+	Entry EntryDigests
 }
 
-// entryStart has the length of a batch's writes before an entry, and the Change.TimeMs of that entry.
+// EntryDigests has the values of the ChangeDigest before and after the entry at Index.
+type EntryDigests struct{ Index, Before, After uint64 }
+
+// entryStart has the length of a batch's writes before an entry, and what the changes of that entry have in common.
 type entryStart struct {
-	offset int
-	timeMs int64
+	offset  int
+	timeMs  int64
+	digests EntryDigests
 }
 
 // GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
@@ -76,7 +82,7 @@ func (b *Batch) readChanges(starts []entryStart, yield func(Change) bool) {
 			b.recordError(err)
 			return
 		}
-		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value, TimeMs: starts[0].timeMs}
+		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value, TimeMs: starts[0].timeMs, Entry: starts[0].digests}
 		switch kind {
 		case pebble.InternalKeyKindDelete:
 			change.Kind = ChangeDelete
@@ -91,6 +97,12 @@ func (b *Batch) readChanges(starts []entryStart, yield func(Change) bool) {
 
 // ReadPosition returns the descriptor and the applied index that were stored with the rows of the view.
 func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err error) {
+	descriptor, digest, err := v.ReadChangeDigest()
+	return descriptor, digest.Index, err
+}
+
+// ReadChangeDigest is ReadPosition with the change digest at the applied index.
+func (v *View) ReadChangeDigest() (descriptor *Descriptor, digest ChangeDigest, err error) {
 	readState := func(suffix byte, message rpc.Message) error {
 		value, found, err := v.Get(makeStateKey(v.descriptor.GroupId, suffix))
 		if !found {
@@ -101,7 +113,7 @@ func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err 
 	descriptor = &Descriptor{}
 	applied := &pb.LogPosition{}
 	err = errors.Join(readState(suffixDescriptor, descriptor), readState(suffixApplied, applied))
-	return descriptor, applied.Index, err
+	return descriptor, ChangeDigest{Index: applied.Index, Value: applied.ChangeDigest}, err
 }
 
 // ScanPortable is Scan with the keys of a Change. A span of group-local rows extends to the last of them.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// initialChangeDigest is the digest at the marker that starts the chain.
+	// initialChangeDigest starts the chain.
 	initialChangeDigest = 1
 	// maxRetainedChangeDigests bounds the memory of a replica whose digests nobody reads.
 	maxRetainedChangeDigests = 1024
@@ -21,9 +21,9 @@ const (
 // ChangeDigest is a hash chain over the changes that StateMachine.Apply has made in the entries up to Index.
 //
 // Replicas whose rows differ can compute different changes from one entry, and later entries can make their rows
-// equal again. Their change digests differ from then on. The chain starts at the first marker of a group, which
-// no replica of an earlier release applies, and its Value is zero before that. It is stored with the applied
-// position, so snapshots carry it, and the children of a split continue it.
+// equal again. Their change digests differ from then on. It is stored with the applied position, so snapshots carry it,
+// and the children of a split continue it. In a group that a release before 0.5.0 has created, Value is zero until
+// the first marker.
 type ChangeDigest struct{ Index, Value uint64 }
 
 // changeDigestHistory holds the recent change digests of a replica. It is safe for concurrent use.
@@ -112,4 +112,10 @@ func (h *Host) FindChangeDigest(groupID, index uint64) (value uint64, found bool
 		return 0, false
 	}
 	return r.changeDigests.find(index)
+}
+
+// HasChangeDigest reports whether the local replica of groupID, which need not be verified, has started its chain.
+func (h *Host) HasChangeDigest(groupID uint64) bool {
+	r := h.replicaTable.find(groupID)
+	return r != nil && r.changeDigests.getLatest().Value != 0
 }

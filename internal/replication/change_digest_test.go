@@ -34,9 +34,10 @@ func TestConsistencyCheckFindsAnOverwrittenDivergence(t *testing.T) {
 func TestChangeDigestContinuesThroughRestartsSnapshotsAndSplits(t *testing.T) {
 	const childGroupID = 2
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		c.put("before", "marker")
 		initial, _ := c.Host(1).LatestChangeDigest(rootGroupID)
-		requireEqual(t, "digest before the first marker", initial.Value, 0)
+		c.put("before", "marker")
+		changed, _ := c.Host(1).LatestChangeDigest(rootGroupID)
+		requireEqual(t, "the chain precedes the first marker", initial.Value != 0 && changed.Value != initial.Value, true)
 		requireNoError(t, c.Host(1).CommitMarker(t.Context(), rootGroupID, []byte("marker")))
 		c.putMany("a", 5, 10)
 		expected, _ := c.Host(1).LatestChangeDigest(rootGroupID)

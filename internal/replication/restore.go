@@ -64,6 +64,8 @@ func (h *Host) RetireSuperseded(successor *Descriptor) {
 type RestoreSpec struct {
 	// Descriptor has passed AssignIncarnation, and its first replica is on this store.
 	Descriptor *Descriptor
+	// ChangeDigest is that of the state which the rows continue, or zero if there is no such state.
+	ChangeDigest uint64
 	// ScanRows calls set for the rows in span in ascending order. The keys are those of a Change.
 	ScanRows func(span Span, set func(key, value []byte)) error
 	// Finish adjusts the rows, which batch can read, before the group starts.
@@ -104,7 +106,7 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 		return errors.Join(err, batch.writes.Close())
 	}
 	_, err = callOnLoop(h, func() (struct{}, error) {
-		h.startCreatedGroup(batch).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
+		h.startCreatedGroup(batch, cmp.Or(spec.ChangeDigest, newRandomID())).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
 		return struct{}{}, nil
 	})
 	return err

@@ -3,7 +3,9 @@ package correctness
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -25,9 +28,28 @@ type indexFork struct {
 	presentKeys, absentKeys []string
 }
 
+// runWithEachLogFormat runs test with a log that is chained by digests, and with one that needs the legacy rules.
+func runWithEachLogFormat(t *testing.T, test func(*testing.T, release.Version)) {
+	for _, version := range []release.Version{release.Release040, release.ChainedLog} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { test(t, version) })
+		})
+	}
+}
+
+// newFixtureWithIndexNodes returns a cluster at version whose index voters have no other role.
+func newFixtureWithIndexNodes(t *testing.T, version release.Version) *fixture {
+	options := makeOptionsWithRoles(rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+	options.ModifyEnvironment = func(_ int, environment *node.Environment) {
+		environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
+	}
+	return newFixture(t, options)
+}
+
 // newIndexFork calls beforeWrites at the start of the discarded history.
-func newIndexFork(t *testing.T, beforeWrites func(f *fixture)) *indexFork {
-	f := &indexFork{fixture: newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)}
+func newIndexFork(t *testing.T, version release.Version, beforeWrites func(f *fixture)) *indexFork {
+	f := &indexFork{fixture: newFixtureWithIndexNodes(t, version)}
 	sharedKeys := f.putObjects(0, "shared", 2)
 	time.Sleep(maxLostWrites)
 	voters := f.listReplicaHolders(node.IndexStoreDirectory)
@@ -69,6 +91,36 @@ func (f *indexFork) requireServedHistory(report recovery.Report) {
 	f.requireKeys(0, f.presentKeys, f.absentKeys)
 }
 
+// recoverHistory requires that a recovery lists two histories, and then recovers the one at historyIndex.
+// Below release.ChainedLog, the recovery selects one itself.
+func (f *fixture) recoverHistory(historyIndex int, trustsSurvivor bool) (recovery.Report, error) {
+	f.t.Helper()
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	if slices.ContainsFunc([]int{0, 9}, func(nodeIndex int) bool { return f.Node(nodeIndex).Control.Map().Supports(release.ChainedLog) }) { // One has kept its map.
+		report, err := f.recoverMetadata()
+		fork, isForked := errors.AsType[*recovery.ForkError](err)
+		if !isForked || len(fork.ListHistories()) != 2 {
+			f.t.Fatalf("the recovery gave %+v and the error %v, expected a list of two histories", report.Index, err)
+		}
+		client.HistoryMs = fork.ListHistories()[historyIndex].SelectorMs
+	}
+	client.TrustsSingleSurvivor = trustsSurvivor
+	ctx, cancel := context.WithTimeout(f.t.Context(), 90*time.Second)
+	defer cancel()
+	return client.Recover(ctx)
+}
+
+// loseAndRecoverHistory is loseAndRecoverMetadata for a log with two histories.
+func (f *fixture) loseAndRecoverHistory(historyIndex int, nodeIndexes ...int) recovery.Report {
+	f.t.Helper()
+	f.WipeIndexDisks(nodeIndexes...)
+	f.Start(nodeIndexes...)
+	report, err := f.recoverHistory(historyIndex, false)
+	requireNoError(f.t, err)
+	return report
+}
+
 func (f *fixture) splitAndWriteCheckpoints() {
 	f.splitAt("a", "e", "l")
 	requestTime := time.Now()
@@ -85,7 +137,7 @@ func TestRetentionEndsAfterAnUnrecordedFork(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const checkpointPeriod = 20 * time.Second
-		f := newIndexFork(t, (*fixture).splitAndWriteCheckpoints)
+		f := newIndexFork(t, release.ChainedLog, (*fixture).splitAndWriteCheckpoints)
 		earlier := f.listExtents(func(row *clusterpb.Extent) bool { return cluster.IsRecoveryExtent(row.Id) })
 		requireNoError(t, f.Node(0).Control.ModifyHeader(t.Context(), func(header *clusterpb.Header) {
 			settings := header.Settings
@@ -110,9 +162,9 @@ func TestRetentionEndsAfterAnUnrecordedFork(t *testing.T) {
 
 func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, (*fixture).splitAndWriteCheckpoints)
-		report := f.loseAndRecoverMetadata(slices.Concat(f.majority, f.minority)...)
+	runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
+		f := newIndexFork(t, version, (*fixture).splitAndWriteCheckpoints)
+		report := f.loseAndRecoverHistory(1, slices.Concat(f.majority, f.minority)...)
 		f.requireServedHistory(report)
 		if !report.Index.HasDiscardedChanges {
 			t.Errorf("the recovery gave %+v, expected HasDiscardedChanges", report.Index)
@@ -123,13 +175,69 @@ func TestRecoveryIgnoresTheCheckpointOfAnUnrecordedFork(t *testing.T) {
 	})
 }
 
+// A later recovery and undelete follow the selected history, although the log still has the other one.
+func TestRecoveryOfTheFirstHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var since time.Time
+		f := newIndexFork(t, release.ChainedLog, func(f *fixture) {
+			since = time.Now()
+			f.splitAt("a", "e", "l")
+		})
+		voters := slices.Concat(f.majority, f.minority)
+		if report := f.loseAndRecoverHistory(0, voters...); !report.Index.HasDiscardedChanges || report.IsLogIncomplete() || report.Index.MayMixHistories {
+			t.Errorf("the recovery gave %+v, expected only HasDiscardedChanges", report.Index)
+		}
+		f.requireKeys(0, f.absentKeys, f.presentKeys)
+		f.loseAndRecoverMetadata(voters...)
+		f.requireKeys(0, f.absentKeys, f.presentKeys)
+		outcomes, gaps, err := f.undeleteSince(since)
+		if deletedKey := f.presentKeys[1]; err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].Key != deletedKey {
+			t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected only %q", outcomes, gaps, err, deletedKey)
+		}
+	})
+}
+
+func TestUpgradeRequestsCheckpointsWithDigests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		version := release.Release040
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, ModifyEnvironment: func(_ int, environment *node.Environment) {
+			environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
+		}})
+		keys := f.putObjects(0, "before", 1)
+		time.Sleep(maxLostWrites)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.HistoryMs = recovery.LatestHistoryMs // It needs such checkpoints.
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		if _, err := client.Recover(t.Context()); err == nil || !strings.Contains(err.Error(), "cluster version 6") {
+			t.Fatalf("the recovery gave the error %v, expected a refusal of the history", err)
+		}
+		_, err := f.recoverMetadata()
+		requireNoError(t, err)
+		version = release.ChainedLog
+		f.Kill(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		keys = append(keys, f.putObjects(0, "after", 1)...)
+		time.Sleep(2 * maxLostWrites)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		_, err = client.Recover(t.Context())
+		requireNoError(t, err)
+		f.requireKeys(0, keys, nil)
+	})
+}
+
 func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
 	t.Parallel()
 	for name, discardedCount := range map[string]int{"idle copies": 0, "copies with higher positions": 40} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+			runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
+				f := newFixtureWithIndexNodes(t, version)
 				sharedKeys := f.putObjects(0, "shared", 1)
 				time.Sleep(maxLostWrites)
 				voters := f.listReplicaHolders(node.IndexStoreDirectory)
@@ -152,7 +260,13 @@ func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
 				exchangeDisks(originals)
 				laterKeys := f.putObjects(0, "later", 1)
 				time.Sleep(maxLostWrites)
-				if report := f.loseAndRecoverMetadata(voters...); report.Index.MayMixHistories || report.Index.HasDiscardedChanges != (discardedCount > 0) {
+				var report recovery.Report
+				if discardedCount > 0 {
+					report = f.loseAndRecoverHistory(1, voters...)
+				} else {
+					report = f.loseAndRecoverMetadata(voters...)
+				}
+				if report.Index.MayMixHistories || report.Index.HasDiscardedChanges != (discardedCount > 0) {
 					t.Errorf("the recovery gave %+v, expected only a warning of %d discarded changes", report.Index, discardedCount)
 				}
 				f.requireKeys(0, slices.Concat(sharedKeys, originalKeys, laterKeys), discardedKeys)
@@ -163,8 +277,8 @@ func TestRecoveryKeepsAHistoryWhoseVotersHaveReturned(t *testing.T) {
 
 func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+	runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
+		f := newFixtureWithIndexNodes(t, version)
 		sharedKeys := f.putObjects(0, "shared", 1)
 		time.Sleep(maxLostWrites)
 		voters := f.listReplicaHolders(node.IndexStoreDirectory)
@@ -183,8 +297,8 @@ func TestRecoveryIgnoresRestoredVotersThatHaveChangedNothing(t *testing.T) {
 		f.Start(voters...)
 		f.waitUntilReadable(sharedKeys)
 		time.Sleep(maxLostWrites)
-		if report := f.loseAndRecoverMetadata(voters...); !report.Index.MayMixHistories {
-			t.Errorf("the recovery gave %+v, expected MayMixHistories", report.Index)
+		if report := f.loseAndRecoverHistory(0, voters...); report.Index.MayMixHistories != (version < release.ChainedLog) {
+			t.Errorf("the recovery gave %+v, expected MayMixHistories only from the legacy rules", report.Index)
 		}
 		f.requireKeys(0, slices.Concat(sharedKeys, originalKeys), nil)
 		deletedKeys = append(deletedKeys, f.deleteKeys(originalKeys[:1])...)
@@ -218,31 +332,28 @@ func TestListingOfUnindexedUploadsSkipsExtentsWhoseKeysCannotBeRead(t *testing.T
 
 func TestRecoveryRefusesTheSurvivorsOfADiscardedHistory(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, func(f *fixture) { f.splitAt("a", "e", "l") })
+	runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
+		f := newIndexFork(t, version, func(f *fixture) { f.splitAt("a", "e", "l") })
 		f.WipeIndexDisks(f.majority...)
 		f.Start(slices.Concat(f.majority, f.minority)...)
-		if report, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrForkedSurvivor) {
+		if report, err := f.recoverHistory(1, false); !errors.Is(err, recovery.ErrForkedSurvivor) {
 			t.Fatalf("the recovery gave %+v and the error %v, expected ErrForkedSurvivor", report.Index, err)
 		}
-		f.requireServedHistory(f.loseAndRecoverMetadata(f.minority...))
+		f.requireServedHistory(f.loseAndRecoverHistory(1, f.minority...))
 	})
 }
 
 func TestRecoveryWarnsOfTrustedSurvivorsOfAFork(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, func(*fixture) {})
+	runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
+		f := newIndexFork(t, version, func(*fixture) {})
 		f.WipeIndexDisks(f.majority...)
 		f.Start(slices.Concat(f.majority, f.minority)...)
-		client := f.NewRecoveryClient()
-		defer client.Close()
-		client.TrustsSingleSurvivor = true
-		report, err := client.Recover(t.Context())
+		report, err := f.recoverHistory(1, true)
 		if err != nil || !report.Index.MayMixHistories {
 			t.Errorf("the recovery gave %+v and the error %v, expected MayMixHistories", report.Index, err)
 		}
-		if report, err = client.Recover(t.Context()); err != nil || !report.MayOmitGaps {
+		if report, err = f.recoverMetadata(); err != nil || !report.MayOmitGaps {
 			t.Errorf("the repeated recovery gave %+v and the error %v, expected MayOmitGaps", report, err)
 		}
 	})
@@ -252,7 +363,7 @@ func TestRecoveryWarnsOfTrustedSurvivorsOfAFork(t *testing.T) {
 func TestContradictedReplicasHideNoChangesFromTheLog(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newIndexFork(t, func(*fixture) {})
+		f := newIndexFork(t, release.ChainedLog, func(*fixture) {})
 		f.Start(f.minority...)
 		f.waitForCriticalFinding("REPLICA_CONTRADICTED")
 		time.Sleep(3 * maxLostWrites) // The checkpoints of the fork are written.
@@ -270,9 +381,9 @@ func TestContradictedReplicasHideNoChangesFromTheLog(t *testing.T) {
 
 func TestUndeleteIgnoresTheDeletionsOfADiscardedHistory(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runWithEachLogFormat(t, func(t *testing.T, version release.Version) {
 		var since time.Time
-		f := newIndexFork(t, func(f *fixture) {
+		f := newIndexFork(t, version, func(f *fixture) {
 			since = time.Now()
 			f.deleteKeys(f.putObjects(0, "temporary", 1))
 		})

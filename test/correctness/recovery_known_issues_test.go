@@ -393,7 +393,7 @@ func TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory(t *testin
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, voters, _, absent := forkIndex(t)
-		report := f.loseAndRecoverMetadata(voters...)
+		report := f.loseAndRecoverHistory(1, voters...)
 		if result := f.readObjects(0, absent); result.NoSuchKeyCount != len(absent) {
 			t.Errorf("the recovery gave %+v and the reads %+v, expected no key of the discarded history", report.Index, result)
 		}
@@ -450,7 +450,11 @@ func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Re
 	f.Start(minority...)
 	f.waitUntilHealthy()
 	time.Sleep(3 * maxLostWrites)
-	report = f.loseAndRecoverMetadata(voters...)
+	if isForkRecorded {
+		report = f.loseAndRecoverMetadata(voters...)
+	} else {
+		report = f.loseAndRecoverHistory(1, voters...)
+	}
 	clusterMap, err := f.Node(gatewayIndex).Control.RefreshMap(t.Context())
 	requireNoError(t, err)
 	if clusterMap.FindBucket("kept") == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -42,6 +43,9 @@ func (l *leader) runMembership(ctx context.Context) {
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
+		if len(observation.Map.Groups) > 0 && !observation.Map.Supports(release.ChainedLog) && release.Version(header.ClusterVersion) >= release.ChainedLog {
+			header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
+		}
 		cluster.ApplyMissingDefaults(header.Settings)
 		header.ClockHistory = l.timeSource.updateTime(observation.Map, !header.EqualVT(current))
 		if !header.EqualVT(current) {

@@ -229,7 +229,7 @@ func (t *tracker) loadRows(storeID uint64, statuses []replication.ReplicaStatus,
 	})
 	for _, status := range statuses {
 		g := t.resetGroupLocked(status.Descriptor, status.AppliedIndex)
-		note := findNote(notes, status.Descriptor)
+		note := limitNote(findNote(notes, status.Descriptor), makePosition(status.Descriptor, status.AppliedIndex))
 		t.applyNoteLocked(g, note)
 		for _, batch := range batches {
 			if note.Buffer != nil && batch.Position.Generation <= g.coverage.Generation && batch.Span.Overlaps(g.span) {
@@ -274,6 +274,23 @@ func findNote(notes map[uint64]*backuppb.Coverage, descriptor *replication.Descr
 		return &backuppb.Coverage{}
 	}
 	return note
+}
+
+// limitNote removes what note states about entries that the replica has not applied. If the store was restored from a
+// copy, other entries can get those positions, and the log would omit their changes.
+func limitNote(note *backuppb.Coverage, applied *backuppb.Position) *backuppb.Coverage {
+	limit := backuppb.SelectLater(applied, note.Buffer.GetStart())
+	limited := note.CloneVT()
+	for _, position := range []**backuppb.Position{&limited.Complete, &limited.LastLink, &limited.Gap} {
+		if (*position).IsAfter(limit) {
+			*position = limit
+		}
+	}
+	if limited.Checkpoint.IsAfter(limit) {
+		limited.Checkpoint = nil
+		limited.CheckpointMs = 0
+	}
+	return limited
 }
 
 // ExportState implements replication.ChangeObserver. The first part is the group's note, and the others are its batches.

@@ -79,3 +79,19 @@ func TestOneBatchAboveTheLimitIsKept(t *testing.T) {
 		t.Errorf("after a second large batch, the buffer has %d bytes, expected 0", tracker.bufferedBytes)
 	}
 }
+
+// A follower can learn that the log has entries which it has yet to receive. In a copy of its store, others replace them.
+func TestRestoredReplicaLogsEntriesAtPositionsThatTheLogAlreadyHas(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	follower := newCheckpointedTracker(descriptor, 1<<20)
+	logged := makePosition(descriptor, 9)
+	follower.mergeCoverage(&backuppb.Coverage{GroupId: 1, Checkpoint: logged, Complete: logged, LastLink: logged})
+	restored := newTracker(1<<20, time.Now)
+	if err := restored.loadRows(1, []replication.ReplicaStatus{{Descriptor: descriptor, AppliedIndex: 1}}, follower.takeWrites()); err != nil {
+		t.Fatal(err)
+	}
+	restored.addBatch(descriptor, 2, makeBatch([]byte("other"), 0))
+	if set, _ := restored.writeAsLeader(2, descriptor); len(set.Batches) != 1 || set.Links[0].Previous.GetIndex() != 1 {
+		t.Errorf("the change set is {%v}, expected the batch in a link after entry 1", set)
+	}
+}

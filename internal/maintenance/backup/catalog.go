@@ -37,16 +37,20 @@ func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Sha
 	return manifests, err
 }
 
-// SelectManifests returns the manifests of store whose chunks are all in extents that satisfy exists, newest first.
-// It omits those that a fork has superseded.
+// SelectManifests is SortManifests without the manifests that a fork has superseded.
 func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(extentID uint64) bool) []*backuppb.Manifest {
+	return removeSupersededManifests(SortManifests(manifests, store, exists))
+}
+
+// SortManifests returns the manifests of store whose chunks are all in extents that satisfy exists, highest position first.
+func SortManifests(manifests []*backuppb.Manifest, store string, exists func(extentID uint64) bool) []*backuppb.Manifest {
 	selected := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
 		return manifest.Store != store || slices.ContainsFunc(manifest.Chunks, func(chunk *backuppb.Chunk) bool { return !exists(chunk.ExtentId) })
 	})
 	slices.SortFunc(selected, func(a, b *backuppb.Manifest) int {
 		return cmp.Or(b.Position.Compare(a.Position), cmp.Compare(b.StartMs, a.StartMs))
 	})
-	return removeSupersededManifests(selected)
+	return selected
 }
 
 // removeSupersededManifests removes each manifest from before a fork whose keys all have a checkpoint after it. Positions

@@ -80,7 +80,10 @@ func (t *tracker) recordAgreement(groupID uint64, position *backuppb.Position) {
 
 func (a *changeAgreement) acceptCandidates(position *backuppb.Position) {
 	for len(a.candidates) > 0 && !a.candidates[0].position.IsAfter(position) {
-		a.agreed.position = backuppb.SelectLater(a.agreed.position, a.candidates[0].position)
+		if !a.agreed.position.IsAfter(a.candidates[0].position) {
+			a.agreed.position = a.candidates[0].position
+			a.agreed.digest = a.candidates[0].digest
+		}
 		a.agreed.completeMs = max(a.agreed.completeMs, a.candidates[0].completeMs)
 		a.candidates = a.candidates[1:]
 	}

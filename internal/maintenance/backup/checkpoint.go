@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -157,6 +158,9 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	if err := s.writeAgreedRows(ctx, host, groupID, manifest); err != nil {
 		return err
 	}
+	if !clusterMap.Supports(release.ChainedLog) { // The map precedes the marker, so no leader of 0.4.0 follows a digest.
+		manifest.Digest = 0
+	}
 	manifest.Leadership = s.describeLeadership(host, groupID)
 	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, encodeMessage(manifest)); err != nil {
 		return err
@@ -169,13 +173,14 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 
 // writeRows stores the rows of view, describes them in manifest, and returns their digest.
 func (s *Service) writeRows(ctx context.Context, view *replication.View, manifest *backuppb.Manifest) ([]byte, error) {
-	descriptor, appliedIndex, err := view.ReadPosition()
+	descriptor, applied, err := view.ReadChangeDigest()
 	if err != nil {
 		return nil, err
 	}
 	manifest.Span = GetKeySpan(descriptor)
 	manifest.CellId = descriptor.CellId
-	manifest.Position = makePosition(descriptor, appliedIndex)
+	manifest.Position = makePosition(descriptor, applied.Index)
+	manifest.Digest = applied.Value
 	var rows, firstKey, lastKey []byte
 	writeChunk := func() error {
 		pause := time.Duration(len(rows)) * time.Second / checkpointBytesPerSecond

@@ -2,7 +2,8 @@
 //
 // Rows are opaque here. Every state of a key has a Position, and the positions of one key are totally ordered,
 // across splits and moves. The recovered value of a key is the one with the highest position, so messages
-// may be repeated, and may be read in any order.
+// may be repeated, and may be read in any order. Voters that are restored from copies repeat positions, so every batch,
+// idle link and manifest also has the replication.ChangeDigest of its state, which tells the histories apart.
 //
 // Invariants:
 //  1. Only committed entries are stored, and no commit waits for this package.

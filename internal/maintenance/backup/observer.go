@@ -48,6 +48,7 @@ func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint6
 			*encoded = s.AppendRow(*encoded, change)
 			batch.SetChangeTime(changeCount, cmp.Or(change.TimeMs, nowMs))
 			changeCount++
+			chainChange(batch, change.Entry, changeCount)
 		}
 	}
 	if changeCount == 0 {
@@ -59,6 +60,20 @@ func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint6
 		timing.Notify(s.flushRequests)
 	}
 	return record
+}
+
+// chainChange records that the first changeCount changes of batch end with one of entry.
+func chainChange(batch *backuppb.ChangeBatch, entry replication.EntryDigests, changeCount int) {
+	if entry.After == 0 {
+		return
+	}
+	if len(batch.Entries) == 0 {
+		batch.PreviousDigest = entry.Before
+	}
+	if len(batch.Entries) == 0 || batch.Entries[len(batch.Entries)-1].Index != entry.Index {
+		batch.Entries = append(batch.Entries, &backuppb.ChainedEntry{Index: entry.Index, Digest: entry.After})
+	}
+	batch.Entries[len(batch.Entries)-1].ChangeCount = uint32(changeCount)
 }
 
 // ObserveCreation implements replication.ChangeObserver. The first snapshots of the group carry its buffer.

@@ -240,7 +240,9 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 		oldestMs = min(oldestMs, batch.TimeMs)
 	}
 	s.setOldestDataTime(oldestMs, s.logWriter)
-	write.set.MapVersion = s.config.Source.Map().Version
+	clusterMap := s.config.Source.Map()
+	write.set.MapVersion = clusterMap.Version
+	write.set.ForkVersion = clusterMap.Header.ForkVersion
 	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err

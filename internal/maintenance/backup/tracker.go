@@ -264,6 +264,15 @@ func (g *group) isFollowerOutdated() bool {
 	return g.hasGap() || len(g.pending) > 0 && time.Since(g.pending[0].observedTime) > 2*LogInterval
 }
 
+// findIdleDigest returns the change digest at bufferStart, or zero if the replicas have not agreed on it.
+// It requires that no pending batch ends at or before the agreed position.
+func (g *group) findIdleDigest() uint64 {
+	if g.bufferStart.IsAfter(g.agreed.position) || len(g.pending) > 0 && g.pending[0].PreviousDigest != g.agreed.digest {
+		return 0
+	}
+	return g.agreed.digest
+}
+
 // needsLink reports whether the next change set has a link of g.
 func (t *tracker) needsLink(g *group) bool {
 	if g.hasUnarchivedChanges() {
@@ -325,6 +334,7 @@ func (t *tracker) planLogWrite() logWrite {
 	for _, g := range t.groups {
 		if g.isSurvivor { // Its rows become the group's state, so its changes need no agreement.
 			g.agreed.position = backuppb.SelectLater(g.agreed.position, g.getLastChange())
+			g.agreed.digest = 0
 		} else if !g.isLeader {
 			continue
 		}
@@ -348,6 +358,9 @@ func (t *tracker) planLogWrite() logWrite {
 				isIncluded[batch] = true
 				write.set.Batches = append(write.set.Batches, batch.ChangeBatch)
 			}
+		}
+		if agreedCount == 0 {
+			link.IdleDigest = g.findIdleDigest()
 		}
 		if link.CompleteMs != 0 {
 			write.confirmedGroups = append(write.confirmedGroups, g)

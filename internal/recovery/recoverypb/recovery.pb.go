@@ -203,6 +203,9 @@ type Survivor struct {
 	IsAbandoned       bool                      `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                     // An AbandonRequest has stopped it.
 	LastIndex         uint64                    `protobuf:"varint,51,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`                           // With last_term, the end of the log of an abandoned replica.
 	LastTerm          uint64                    `protobuf:"varint,52,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Digest            uint64                    `protobuf:"fixed64,53,opt,name=digest,proto3" json:"digest,omitempty"`                                 // The change digest at position.
+	LeadershipId      uint64                    `protobuf:"fixed64,54,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"` // Of a leader.
+	LacksDigest       bool                      `protobuf:"varint,55,opt,name=lacks_digest,json=lacksDigest,proto3" json:"lacks_digest,omitempty"`     // Its group has never had a checkpoint at cluster version 5 or later.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -291,6 +294,27 @@ func (x *Survivor) GetLastTerm() uint64 {
 		return x.LastTerm
 	}
 	return 0
+}
+
+func (x *Survivor) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Survivor) GetLeadershipId() uint64 {
+	if x != nil {
+		return x.LeadershipId
+	}
+	return 0
+}
+
+func (x *Survivor) GetLacksDigest() bool {
+	if x != nil {
+		return x.LacksDigest
+	}
+	return false
 }
 
 // AbandonRequest stops replicas permanently, so that a new incarnation can begin from their rows.
@@ -513,6 +537,8 @@ type Base struct {
 	RequiredPosition *backuppb.Position     `protobuf:"bytes,52,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`     // That of a newer survivor without a witness. The log must reach it.
 	ForkVersion      uint64                 `protobuf:"varint,53,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`                   // The change sets with a lower map_version precede position, or belong to another history.
 	IsTrusted        bool                   `protobuf:"varint,54,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`                         // The survivor is used even if the log shows that it may have a discarded history.
+	Digest           uint64                 `protobuf:"fixed64,55,opt,name=digest,proto3" json:"digest,omitempty"`                                               // The change digest of its rows.
+	IsChained        bool                   `protobuf:"varint,56,opt,name=is_chained,json=isChained,proto3" json:"is_chained,omitempty"`                         // The newest checkpoints of its keys have digests, so the log is selected by them.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -638,6 +664,97 @@ func (x *Base) GetIsTrusted() bool {
 	return false
 }
 
+func (x *Base) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Base) GetIsChained() bool {
+	if x != nil {
+		return x.IsChained
+	}
+	return false
+}
+
+// Head is the end of one of several histories that the log has for the keys of span.
+type Head struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Span            *backuppb.KeySpan      `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	StartMs         int64                  `protobuf:"varint,2,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`                         // When its last leader first logged it.
+	LastMs          int64                  `protobuf:"varint,3,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`                            // When it was last known to be served.
+	LastWriteMs     int64                  `protobuf:"varint,4,opt,name=last_write_ms,json=lastWriteMs,proto3" json:"last_write_ms,omitempty"`           // When it last changed a key. Zero if the log does not show it.
+	LacksCheckpoint bool                   `protobuf:"varint,5,opt,name=lacks_checkpoint,json=lacksCheckpoint,proto3" json:"lacks_checkpoint,omitempty"` // The digests lead from it to no readable checkpoint.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Head) GetSpan() *backuppb.KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Head) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *Head) GetLastMs() int64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
+func (x *Head) GetLastWriteMs() int64 {
+	if x != nil {
+		return x.LastWriteMs
+	}
+	return 0
+}
+
+func (x *Head) GetLacksCheckpoint() bool {
+	if x != nil {
+		return x.LacksCheckpoint
+	}
+	return false
+}
+
 // ArchiveRequest makes surviving replicas write their buffered changes to the log.
 type ArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +765,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +777,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +790,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveRequest) GetGroupIds() []uint64 {
@@ -695,13 +812,14 @@ type RestoreRequest struct {
 	AwaitedDriveIds []uint64                  `protobuf:"fixed64,12,rep,packed,name=awaited_drive_ids,json=awaitedDriveIds,proto3" json:"awaited_drive_ids,omitempty"` // Their nodes do not answer, and are neither removed nor declared lost.
 	ReplacementKey  *clusterpb.AccessKey      `protobuf:"bytes,50,opt,name=replacement_key,json=replacementKey,proto3" json:"replacement_key,omitempty"`               // See recovery.Client.
 	IsDryRun        bool                      `protobuf:"varint,51,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                              // For control, from cluster version 5: only the checks that can refuse the restoration run.
+	HistoryMs       int64                     `protobuf:"varint,52,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`                             // If not zero, it selects the last Head that had started by this cluster time.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +831,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +844,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreRequest) GetStore() string {
@@ -792,6 +910,13 @@ func (x *RestoreRequest) GetIsDryRun() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetHistoryMs() int64 {
+	if x != nil {
+		return x.HistoryMs
+	}
+	return 0
+}
+
 type RestoreResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	GroupCount          uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
@@ -803,13 +928,14 @@ type RestoreResponse struct {
 	LostAccessKeyCount  uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"`   // Those that another root key had encrypted.
 	MayMixHistories     bool                   `protobuf:"varint,50,opt,name=may_mix_histories,json=mayMixHistories,proto3" json:"may_mix_histories,omitempty"`             // The log has two histories, and does not show which was served last.
 	HasDiscardedChanges bool                   `protobuf:"varint,51,opt,name=has_discarded_changes,json=hasDiscardedChanges,proto3" json:"has_discarded_changes,omitempty"` // Changes of another history were left out, and no recorded fork had superseded them.
+	Heads               []*Head                `protobuf:"bytes,52,rep,name=heads,proto3" json:"heads,omitempty"`                                                           // If there are any, the request has selected none of them, and nothing was restored from the log.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +947,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +960,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreResponse) GetGroupCount() uint64 {
@@ -900,6 +1026,13 @@ func (x *RestoreResponse) GetHasDiscardedChanges() bool {
 	return false
 }
 
+func (x *RestoreResponse) GetHeads() []*Head {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 // SurvivorRequest asks a replica for the first rows in [start_key, end_key).
 type SurvivorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -914,7 +1047,7 @@ type SurvivorRequest struct {
 
 func (x *SurvivorRequest) Reset() {
 	*x = SurvivorRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1059,7 @@ func (x *SurvivorRequest) String() string {
 func (*SurvivorRequest) ProtoMessage() {}
 
 func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1072,7 @@ func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorRequest.ProtoReflect.Descriptor instead.
 func (*SurvivorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurvivorRequest) GetStore() string {
@@ -987,7 +1120,7 @@ type SurvivorPage struct {
 
 func (x *SurvivorPage) Reset() {
 	*x = SurvivorPage{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1132,7 @@ func (x *SurvivorPage) String() string {
 func (*SurvivorPage) ProtoMessage() {}
 
 func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1145,7 @@ func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorPage.ProtoReflect.Descriptor instead.
 func (*SurvivorPage) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SurvivorPage) GetRows() []byte {
@@ -1043,7 +1176,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1188,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1201,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UndeleteRequest) GetBucketId() uint64 {
@@ -1125,7 +1258,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1270,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1283,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UndeleteResponse) GetIsSkipped() bool {
@@ -1197,7 +1330,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x0funmapped_fences\x185 \x03(\v2-.tristore.recovery.Survey.UnmappedFencesEntryR\x0eunmappedFences\x1aA\n" +
 	"\x13UnmappedFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x03\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
@@ -1209,7 +1342,10 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x12\x1d\n" +
 	"\n" +
 	"last_index\x183 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x184 \x01(\x04R\blastTerm\"V\n" +
+	"\tlast_term\x184 \x01(\x04R\blastTerm\x12\x16\n" +
+	"\x06digest\x185 \x01(\x06R\x06digest\x12#\n" +
+	"\rleadership_id\x186 \x01(\x06R\fleadershipId\x12!\n" +
+	"\flacks_digest\x187 \x01(\bR\vlacksDigest\"V\n" +
 	"\x0eAbandonRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12.\n" +
 	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"B\n" +
@@ -1221,7 +1357,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xcc\x04\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\x83\x05\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1240,9 +1376,18 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11required_position\x184 \x01(\v2\x19.tristore.backup.PositionR\x10requiredPosition\x12!\n" +
 	"\ffork_version\x185 \x01(\x04R\vforkVersion\x12\x1d\n" +
 	"\n" +
-	"is_trusted\x186 \x01(\bR\tisTrusted\"-\n" +
+	"is_trusted\x186 \x01(\bR\tisTrusted\x12\x16\n" +
+	"\x06digest\x187 \x01(\x06R\x06digest\x12\x1d\n" +
+	"\n" +
+	"is_chained\x188 \x01(\bR\tisChained\"\xb7\x01\n" +
+	"\x04Head\x12,\n" +
+	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
+	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x17\n" +
+	"\alast_ms\x18\x03 \x01(\x03R\x06lastMs\x12\"\n" +
+	"\rlast_write_ms\x18\x04 \x01(\x03R\vlastWriteMs\x12)\n" +
+	"\x10lacks_checkpoint\x18\x05 \x01(\bR\x0flacksCheckpoint\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xcb\x03\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xea\x03\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -1254,7 +1399,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11awaited_drive_ids\x18\f \x03(\x06R\x0fawaitedDriveIds\x12D\n" +
 	"\x0freplacement_key\x182 \x01(\v2\x1b.tristore.cluster.AccessKeyR\x0ereplacementKey\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x183 \x01(\bR\bisDryRunJ\x04\b\x04\x10\x05\"\x97\x03\n" +
+	"is_dry_run\x183 \x01(\bR\bisDryRun\x12\x1d\n" +
+	"\n" +
+	"history_ms\x184 \x01(\x03R\thistoryMsJ\x04\b\x04\x10\x05\"\xc6\x03\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -1265,7 +1412,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x13undecodable_stripes\x18\r \x03(\tR\x12undecodableStripes\x121\n" +
 	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\x12*\n" +
 	"\x11may_mix_histories\x182 \x01(\bR\x0fmayMixHistories\x122\n" +
-	"\x15has_discarded_changes\x183 \x01(\bR\x13hasDiscardedChanges\"\xaf\x01\n" +
+	"\x15has_discarded_changes\x183 \x01(\bR\x13hasDiscardedChanges\x12-\n" +
+	"\x05heads\x184 \x03(\v2\x17.tristore.recovery.HeadR\x05heads\"\xaf\x01\n" +
 	"\x0fSurvivorRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x125\n" +
@@ -1304,7 +1452,7 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
@@ -1314,48 +1462,51 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Reservation)(nil),              // 5: tristore.recovery.Reservation
 	(*AdmitRequest)(nil),             // 6: tristore.recovery.AdmitRequest
 	(*Base)(nil),                     // 7: tristore.recovery.Base
-	(*ArchiveRequest)(nil),           // 8: tristore.recovery.ArchiveRequest
-	(*RestoreRequest)(nil),           // 9: tristore.recovery.RestoreRequest
-	(*RestoreResponse)(nil),          // 10: tristore.recovery.RestoreResponse
-	(*SurvivorRequest)(nil),          // 11: tristore.recovery.SurvivorRequest
-	(*SurvivorPage)(nil),             // 12: tristore.recovery.SurvivorPage
-	(*UndeleteRequest)(nil),          // 13: tristore.recovery.UndeleteRequest
-	(*UndeleteResponse)(nil),         // 14: tristore.recovery.UndeleteResponse
-	nil,                              // 15: tristore.recovery.Survey.UnmappedFencesEntry
-	(*replicationpb.Descriptor)(nil), // 16: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 17: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 18: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 19: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 20: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 21: tristore.cluster.Group
-	(*clusterpb.AccessKey)(nil),      // 22: tristore.cluster.AccessKey
-	(*backuppb.Gap)(nil),             // 23: tristore.backup.Gap
+	(*Head)(nil),                     // 8: tristore.recovery.Head
+	(*ArchiveRequest)(nil),           // 9: tristore.recovery.ArchiveRequest
+	(*RestoreRequest)(nil),           // 10: tristore.recovery.RestoreRequest
+	(*RestoreResponse)(nil),          // 11: tristore.recovery.RestoreResponse
+	(*SurvivorRequest)(nil),          // 12: tristore.recovery.SurvivorRequest
+	(*SurvivorPage)(nil),             // 13: tristore.recovery.SurvivorPage
+	(*UndeleteRequest)(nil),          // 14: tristore.recovery.UndeleteRequest
+	(*UndeleteResponse)(nil),         // 15: tristore.recovery.UndeleteResponse
+	nil,                              // 16: tristore.recovery.Survey.UnmappedFencesEntry
+	(*replicationpb.Descriptor)(nil), // 17: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 18: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 19: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 20: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 21: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 22: tristore.cluster.Group
+	(*clusterpb.AccessKey)(nil),      // 23: tristore.cluster.AccessKey
+	(*backuppb.Gap)(nil),             // 24: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	15, // 1: tristore.recovery.Survey.unmapped_fences:type_name -> tristore.recovery.Survey.UnmappedFencesEntry
-	16, // 2: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	17, // 3: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	17, // 4: tristore.recovery.Survivor.last_change:type_name -> tristore.backup.Position
-	18, // 5: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
-	18, // 6: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	17, // 7: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	19, // 8: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	17, // 9: tristore.recovery.Base.last_change:type_name -> tristore.backup.Position
-	17, // 10: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
-	16, // 11: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	7,  // 12: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	20, // 13: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	21, // 14: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	22, // 15: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
-	18, // 16: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	23, // 17: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	17, // 18: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 1: tristore.recovery.Survey.unmapped_fences:type_name -> tristore.recovery.Survey.UnmappedFencesEntry
+	17, // 2: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	18, // 3: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	18, // 4: tristore.recovery.Survivor.last_change:type_name -> tristore.backup.Position
+	19, // 5: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	19, // 6: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	18, // 7: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	20, // 8: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	18, // 9: tristore.recovery.Base.last_change:type_name -> tristore.backup.Position
+	18, // 10: tristore.recovery.Base.required_position:type_name -> tristore.backup.Position
+	19, // 11: tristore.recovery.Head.span:type_name -> tristore.backup.KeySpan
+	17, // 12: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	7,  // 13: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	21, // 14: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	22, // 15: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	23, // 16: tristore.recovery.RestoreRequest.replacement_key:type_name -> tristore.cluster.AccessKey
+	19, // 17: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	24, // 18: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	8,  // 19: tristore.recovery.RestoreResponse.heads:type_name -> tristore.recovery.Head
+	18, // 20: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1369,7 +1520,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,8 +132,9 @@ type ChangeSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batches       []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`         // The writer. It is zero below cluster version 5, whose links have no times.
-	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // Of the writer. It is zero below cluster version 5.
+	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`            // The writer. It is zero below cluster version 5, whose links have no times.
+	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // Of the writer. It is zero below cluster version 5.
+	ForkVersion   uint64                 `protobuf:"varint,5,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"` // Of the writer's map. Releases before 0.5.0 omit it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,16 +197,26 @@ func (x *ChangeSet) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *ChangeSet) GetForkVersion() uint64 {
+	if x != nil {
+		return x.ForkVersion
+	}
+	return 0
+}
+
 // ChangeBatch is the changes of consecutive committed entries of one group.
 type ChangeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`            // Of the last entry.
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // The cluster time of its first change.
-	Changes       []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	LaterTimes    []*ChangeTime          `protobuf:"bytes,5,rep,name=later_times,json=laterTimes,proto3" json:"later_times,omitempty"` // In the order of the changes. They need cluster version 5.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Span       *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Position   *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`            // Of the last entry.
+	TimeMs     int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // The cluster time of its first change.
+	Changes    []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	LaterTimes []*ChangeTime          `protobuf:"bytes,5,rep,name=later_times,json=laterTimes,proto3" json:"later_times,omitempty"` // In the order of the changes. They need cluster version 5.
+	// The change digest before the first of entries. Releases before 0.5.0 omit both.
+	PreviousDigest uint64          `protobuf:"fixed64,6,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	Entries        []*ChainedEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"` // Those that have changes, in order. Any later changes belong to the whole batch.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -273,6 +284,81 @@ func (x *ChangeBatch) GetLaterTimes() []*ChangeTime {
 	return nil
 }
 
+func (x *ChangeBatch) GetPreviousDigest() uint64 {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetEntries() []*ChainedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// ChainedEntry is a log entry in the chain of change digests.
+type ChainedEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                             // After the entry.
+	ChangeCount   uint32                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // Of the batch, up to the end of the entry.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainedEntry) Reset() {
+	*x = ChainedEntry{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainedEntry) ProtoMessage() {}
+
+func (x *ChainedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainedEntry.ProtoReflect.Descriptor instead.
+func (*ChainedEntry) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChainedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ChainedEntry) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ChainedEntry) GetChangeCount() uint32 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
 // ChangeTime dates the changes of a batch from change_index on. The time of a change is the commit time that the
 // leader has estimated or, below cluster version 5, that at which the writer applied it.
 type ChangeTime struct {
@@ -285,7 +371,7 @@ type ChangeTime struct {
 
 func (x *ChangeTime) Reset() {
 	*x = ChangeTime{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +383,7 @@ func (x *ChangeTime) String() string {
 func (*ChangeTime) ProtoMessage() {}
 
 func (x *ChangeTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +396,7 @@ func (x *ChangeTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTime.ProtoReflect.Descriptor instead.
 func (*ChangeTime) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeTime) GetChangeIndex() uint32 {
@@ -333,15 +419,16 @@ type Link struct {
 	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Previous      *Position              `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	CompleteMs    int64                  `protobuf:"varint,4,opt,name=complete_ms,json=completeMs,proto3" json:"complete_ms,omitempty"` // No change after last was committed before this cluster time. Zero if unknown.
-	Leadership    *Leadership            `protobuf:"bytes,5,opt,name=leadership,proto3" json:"leadership,omitempty"`                    // Absent below cluster version 5, and if a surviving replica has written the link.
+	CompleteMs    int64                  `protobuf:"varint,4,opt,name=complete_ms,json=completeMs,proto3" json:"complete_ms,omitempty"`  // No change after last was committed before this cluster time. Zero if unknown.
+	Leadership    *Leadership            `protobuf:"bytes,5,opt,name=leadership,proto3" json:"leadership,omitempty"`                     // Absent below cluster version 5, and if a surviving replica has written the link.
+	IdleDigest    uint64                 `protobuf:"fixed64,6,opt,name=idle_digest,json=idleDigest,proto3" json:"idle_digest,omitempty"` // In a link without batches, the change digest at last. Zero if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +440,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +453,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetSpan() *KeySpan {
@@ -404,6 +491,13 @@ func (x *Link) GetLeadership() *Leadership {
 	return nil
 }
 
+func (x *Link) GetIdleDigest() uint64 {
+	if x != nil {
+		return x.IdleDigest
+	}
+	return 0
+}
+
 // Leadership describes the entries of one term that its leader had applied when it wrote a message.
 type Leadership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +515,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +527,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +540,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leadership) GetId() uint64 {
@@ -512,7 +606,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +618,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +631,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TermStart) GetGroupId() uint64 {
@@ -580,7 +674,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +686,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +699,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gap) GetSpan() *KeySpan {
@@ -641,16 +735,18 @@ type Manifest struct {
 	CellId            uint32                 `protobuf:"varint,6,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	HasDurableChanges bool                   `protobuf:"varint,7,opt,name=has_durable_changes,json=hasDurableChanges,proto3" json:"has_durable_changes,omitempty"` // It was written at cluster version 5 or later.
 	// Those of the writer's map at start_ms. They are zero below cluster version 5.
-	MapVersion    uint64      `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	ForkVersion   uint64      `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
-	Leadership    *Leadership `protobuf:"bytes,10,opt,name=leadership,proto3" json:"leadership,omitempty"` // Absent below cluster version 5.
+	MapVersion  uint64      `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	ForkVersion uint64      `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	Leadership  *Leadership `protobuf:"bytes,10,opt,name=leadership,proto3" json:"leadership,omitempty"` // Absent below cluster version 5.
+	// The change digest at position. It needs cluster version 6, so every later link of this history has digests too.
+	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +758,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +771,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Manifest) GetStore() string {
@@ -748,6 +844,13 @@ func (x *Manifest) GetLeadership() *Leadership {
 	return nil
 }
 
+func (x *Manifest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Chunk addresses one message of rows.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -761,7 +864,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +876,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +889,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -836,7 +939,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +951,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +964,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -939,7 +1042,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1054,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1067,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Buffer) GetSpan() *KeySpan {
@@ -1000,7 +1103,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1115,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1128,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DigestRequest) GetId() uint64 {
@@ -1060,7 +1163,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1175,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1188,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DigestReport) GetRequestId() uint64 {
@@ -1111,7 +1214,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1226,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1239,7 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
@@ -1158,7 +1261,7 @@ type AppliedDigest struct {
 
 func (x *AppliedDigest) Reset() {
 	*x = AppliedDigest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1273,7 @@ func (x *AppliedDigest) String() string {
 func (*AppliedDigest) ProtoMessage() {}
 
 func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1286,7 @@ func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
 func (*AppliedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppliedDigest) GetGroupId() uint64 {
@@ -1217,7 +1320,7 @@ type AppliedDigestList struct {
 
 func (x *AppliedDigestList) Reset() {
 	*x = AppliedDigestList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1332,7 @@ func (x *AppliedDigestList) String() string {
 func (*AppliedDigestList) ProtoMessage() {}
 
 func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1345,7 @@ func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
 func (*AppliedDigestList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
@@ -1264,24 +1367,31 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xac\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xcf\x01\n" +
 	"\tChangeSet\x126\n" +
 	"\abatches\x18\x01 \x03(\v2\x1c.tristore.backup.ChangeBatchR\abatches\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
-	"mapVersion\"\xe3\x01\n" +
+	"mapVersion\x12!\n" +
+	"\ffork_version\x18\x05 \x01(\x04R\vforkVersion\"\xc5\x02\n" +
 	"\vChangeBatch\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x18\n" +
 	"\achanges\x18\x04 \x01(\fR\achanges\x12<\n" +
 	"\vlater_times\x18\x05 \x03(\v2\x1b.tristore.backup.ChangeTimeR\n" +
-	"laterTimes\"H\n" +
+	"laterTimes\x12'\n" +
+	"\x0fprevious_digest\x18\x06 \x01(\x06R\x0epreviousDigest\x127\n" +
+	"\aentries\x18\a \x03(\v2\x1d.tristore.backup.ChainedEntryR\aentries\"_\n" +
+	"\fChainedEntry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\"H\n" +
 	"\n" +
 	"ChangeTime\x12!\n" +
 	"\fchange_index\x18\x01 \x01(\rR\vchangeIndex\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xf8\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x99\x02\n" +
 	"\x04Link\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bprevious\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bprevious\x12-\n" +
@@ -1290,7 +1400,9 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"completeMs\x12;\n" +
 	"\n" +
 	"leadership\x18\x05 \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
-	"leadership\"\x9e\x02\n" +
+	"leadership\x12\x1f\n" +
+	"\vidle_digest\x18\x06 \x01(\x06R\n" +
+	"idleDigest\"\x9e\x02\n" +
 	"\n" +
 	"Leadership\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1308,7 +1420,7 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\x9a\x03\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xb2\x03\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
@@ -1323,7 +1435,8 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18\n" +
 	" \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
-	"leadership\"r\n" +
+	"leadership\x12\x16\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\"r\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1b\n" +
@@ -1377,60 +1490,62 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*Position)(nil),          // 0: tristore.backup.Position
 	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
 	(*ChangeSet)(nil),         // 2: tristore.backup.ChangeSet
 	(*ChangeBatch)(nil),       // 3: tristore.backup.ChangeBatch
-	(*ChangeTime)(nil),        // 4: tristore.backup.ChangeTime
-	(*Link)(nil),              // 5: tristore.backup.Link
-	(*Leadership)(nil),        // 6: tristore.backup.Leadership
-	(*TermStart)(nil),         // 7: tristore.backup.TermStart
-	(*Gap)(nil),               // 8: tristore.backup.Gap
-	(*Manifest)(nil),          // 9: tristore.backup.Manifest
-	(*Chunk)(nil),             // 10: tristore.backup.Chunk
-	(*Coverage)(nil),          // 11: tristore.backup.Coverage
-	(*Buffer)(nil),            // 12: tristore.backup.Buffer
-	(*DigestRequest)(nil),     // 13: tristore.backup.DigestRequest
-	(*DigestReport)(nil),      // 14: tristore.backup.DigestReport
-	(*CoverageList)(nil),      // 15: tristore.backup.CoverageList
-	(*AppliedDigest)(nil),     // 16: tristore.backup.AppliedDigest
-	(*AppliedDigestList)(nil), // 17: tristore.backup.AppliedDigestList
+	(*ChainedEntry)(nil),      // 4: tristore.backup.ChainedEntry
+	(*ChangeTime)(nil),        // 5: tristore.backup.ChangeTime
+	(*Link)(nil),              // 6: tristore.backup.Link
+	(*Leadership)(nil),        // 7: tristore.backup.Leadership
+	(*TermStart)(nil),         // 8: tristore.backup.TermStart
+	(*Gap)(nil),               // 9: tristore.backup.Gap
+	(*Manifest)(nil),          // 10: tristore.backup.Manifest
+	(*Chunk)(nil),             // 11: tristore.backup.Chunk
+	(*Coverage)(nil),          // 12: tristore.backup.Coverage
+	(*Buffer)(nil),            // 13: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 14: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 15: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 16: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 17: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 18: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
-	5,  // 1: tristore.backup.ChangeSet.links:type_name -> tristore.backup.Link
+	6,  // 1: tristore.backup.ChangeSet.links:type_name -> tristore.backup.Link
 	1,  // 2: tristore.backup.ChangeBatch.span:type_name -> tristore.backup.KeySpan
 	0,  // 3: tristore.backup.ChangeBatch.position:type_name -> tristore.backup.Position
-	4,  // 4: tristore.backup.ChangeBatch.later_times:type_name -> tristore.backup.ChangeTime
-	1,  // 5: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
-	0,  // 6: tristore.backup.Link.previous:type_name -> tristore.backup.Position
-	0,  // 7: tristore.backup.Link.last:type_name -> tristore.backup.Position
-	6,  // 8: tristore.backup.Link.leadership:type_name -> tristore.backup.Leadership
-	1,  // 9: tristore.backup.Leadership.span:type_name -> tristore.backup.KeySpan
-	0,  // 10: tristore.backup.Leadership.first:type_name -> tristore.backup.Position
-	0,  // 11: tristore.backup.Leadership.last:type_name -> tristore.backup.Position
-	7,  // 12: tristore.backup.Leadership.terms:type_name -> tristore.backup.TermStart
-	1,  // 13: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
-	1,  // 14: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
-	0,  // 15: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	10, // 16: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
-	6,  // 17: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
-	0,  // 18: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 19: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 20: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 21: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	12, // 22: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
-	1,  // 23: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
-	0,  // 24: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
-	11, // 25: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	16, // 26: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 4: tristore.backup.ChangeBatch.later_times:type_name -> tristore.backup.ChangeTime
+	4,  // 5: tristore.backup.ChangeBatch.entries:type_name -> tristore.backup.ChainedEntry
+	1,  // 6: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
+	0,  // 7: tristore.backup.Link.previous:type_name -> tristore.backup.Position
+	0,  // 8: tristore.backup.Link.last:type_name -> tristore.backup.Position
+	7,  // 9: tristore.backup.Link.leadership:type_name -> tristore.backup.Leadership
+	1,  // 10: tristore.backup.Leadership.span:type_name -> tristore.backup.KeySpan
+	0,  // 11: tristore.backup.Leadership.first:type_name -> tristore.backup.Position
+	0,  // 12: tristore.backup.Leadership.last:type_name -> tristore.backup.Position
+	8,  // 13: tristore.backup.Leadership.terms:type_name -> tristore.backup.TermStart
+	1,  // 14: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
+	1,  // 15: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
+	0,  // 16: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
+	11, // 17: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	7,  // 18: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
+	0,  // 19: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 20: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 21: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 22: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	13, // 23: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 24: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 25: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	12, // 26: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	17, // 27: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -1444,7 +1559,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

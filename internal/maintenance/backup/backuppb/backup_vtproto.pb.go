@@ -71,6 +71,7 @@ func (m *ChangeSet) CloneVT() *ChangeSet {
 	r := new(ChangeSet)
 	r.StoreId = m.StoreId
 	r.MapVersion = m.MapVersion
+	r.ForkVersion = m.ForkVersion
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*ChangeBatch, len(rhs))
 		for k, v := range rhs {
@@ -104,6 +105,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.Span = m.Span.CloneVT()
 	r.Position = m.Position.CloneVT()
 	r.TimeMs = m.TimeMs
+	r.PreviousDigest = m.PreviousDigest
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -116,6 +118,13 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 		}
 		r.LaterTimes = tmpContainer
 	}
+	if rhs := m.Entries; rhs != nil {
+		tmpContainer := make([]*ChainedEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Entries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -124,6 +133,25 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 }
 
 func (m *ChangeBatch) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ChainedEntry) CloneVT() *ChainedEntry {
+	if m == nil {
+		return (*ChainedEntry)(nil)
+	}
+	r := new(ChainedEntry)
+	r.Index = m.Index
+	r.Digest = m.Digest
+	r.ChangeCount = m.ChangeCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ChainedEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -155,6 +183,7 @@ func (m *Link) CloneVT() *Link {
 	r.Last = m.Last.CloneVT()
 	r.CompleteMs = m.CompleteMs
 	r.Leadership = m.Leadership.CloneVT()
+	r.IdleDigest = m.IdleDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,6 +277,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.MapVersion = m.MapVersion
 	r.ForkVersion = m.ForkVersion
 	r.Leadership = m.Leadership.CloneVT()
+	r.Digest = m.Digest
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*Chunk, len(rhs))
 		for k, v := range rhs {
@@ -538,6 +568,9 @@ func (this *ChangeSet) EqualVT(that *ChangeSet) bool {
 	if this.MapVersion != that.MapVersion {
 		return false
 	}
+	if this.ForkVersion != that.ForkVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -583,11 +616,56 @@ func (this *ChangeBatch) EqualVT(that *ChangeBatch) bool {
 			}
 		}
 	}
+	if this.PreviousDigest != that.PreviousDigest {
+		return false
+	}
+	if len(this.Entries) != len(that.Entries) {
+		return false
+	}
+	for i, vx := range this.Entries {
+		vy := that.Entries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ChainedEntry{}
+			}
+			if q == nil {
+				q = &ChainedEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ChangeBatch) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ChangeBatch)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ChainedEntry) EqualVT(that *ChainedEntry) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	if this.ChangeCount != that.ChangeCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChainedEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ChainedEntry)
 	if !ok {
 		return false
 	}
@@ -634,6 +712,9 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if !this.Leadership.EqualVT(that.Leadership) {
+		return false
+	}
+	if this.IdleDigest != that.IdleDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -798,6 +879,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		return false
 	}
 	if !this.Leadership.EqualVT(that.Leadership) {
+		return false
+	}
+	if this.Digest != that.Digest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1170,6 +1254,11 @@ func (m *ChangeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForkVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
 		i--
@@ -1238,6 +1327,24 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Entries) > 0 {
+		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.PreviousDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousDigest))
+		i--
+		dAtA[i] = 0x31
+	}
 	if len(m.LaterTimes) > 0 {
 		for iNdEx := len(m.LaterTimes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LaterTimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1281,6 +1388,55 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChainedEntry) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChainedEntry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChainedEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1357,6 +1513,12 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdleDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IdleDigest))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.Leadership != nil {
 		size, err := m.Leadership.MarshalToSizedBufferVT(dAtA[:i])
@@ -1634,6 +1796,12 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Leadership != nil {
 		size, err := m.Leadership.MarshalToSizedBufferVT(dAtA[:i])
@@ -2243,6 +2411,9 @@ func (m *ChangeSet) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.ForkVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2273,6 +2444,34 @@ func (m *ChangeBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PreviousDigest != 0 {
+		n += 9
+	}
+	if len(m.Entries) > 0 {
+		for _, e := range m.Entries {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChainedEntry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Digest != 0 {
+		n += 9
+	}
+	if m.ChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2318,6 +2517,9 @@ func (m *Link) SizeVT() (n int) {
 	if m.Leadership != nil {
 		l = m.Leadership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IdleDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2444,6 +2646,9 @@ func (m *Manifest) SizeVT() (n int) {
 	if m.Leadership != nil {
 		l = m.Leadership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Digest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2961,6 +3166,25 @@ func (m *ChangeSet) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkVersion", wireType)
+			}
+			m.ForkVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3171,6 +3395,149 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousDigest", wireType)
+			}
+			m.PreviousDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Entries = append(m.Entries, &ChainedEntry{})
+			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChainedEntry) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChainedEntry: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChainedEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3474,6 +3841,16 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleDigest", wireType)
+			}
+			m.IdleDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdleDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4270,6 +4647,16 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,3 +33,15 @@ func (s *KeySpan) Contains(key []byte) bool { return s.keys().Contains(key) }
 
 // Overlaps reports whether the spans have a key in common.
 func (s *KeySpan) Overlaps(other *KeySpan) bool { return s.keys().Overlaps(other.keys()) }
+
+// Intersect returns the keys that two overlapping spans have in common.
+func (s *KeySpan) Intersect(other *KeySpan) *KeySpan {
+	common := &KeySpan{Start: s.GetStart(), End: s.GetEnd()}
+	if s.Contains(other.GetStart()) {
+		common.Start = other.GetStart()
+	}
+	if len(other.GetEnd()) > 0 && s.EndsAfter(other.GetEnd()) {
+		common.End = other.GetEnd()
+	}
+	return common
+}

@@ -27,8 +27,8 @@ func (h *history) listRecoveredIdleLeaderships() leadershipTable {
 	idle := leadershipTable{}
 	for incarnation, table := range tables {
 		recovered := &history{
-			bases:       []*recoverypb.Base{{Span: &backuppb.KeySpan{}, ForkVersion: h.forkVersion}},
-			leaderships: table, lastChangeMs: h.lastChangeMsByIncarnation[incarnation],
+			historyRequest: historyRequest{bases: []*recoverypb.Base{{Span: &backuppb.KeySpan{}, ForkVersion: h.forkVersion}}},
+			legacyState:    legacyState{leaderships: table, lastChangeMs: h.lastChangeMsByIncarnation[incarnation]},
 		}
 		maps.Copy(idle, recovered.selectIdleLeaderships(recovered.orderLeaderships(table)))
 	}

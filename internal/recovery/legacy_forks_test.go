@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // testLeadership has written one link, from previous to last.
@@ -39,7 +38,7 @@ func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
 		}
 		table.addLink(&backuppb.Link{Previous: makePosition(l.previous), Last: leadership.Last, Leadership: leadership}, l.extentID, 0)
 	}
-	return (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+	return newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 }
 
 func TestJudgeForks(t *testing.T) {
@@ -162,7 +161,7 @@ func TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous(t *testing.T) {
 	addLink(1, 2, left, makePosition(1, 2), makePosition(2, 20))
 	addLink(2, 1, right, makePosition(2, 7), makePosition(2, 8))
 	addLink(3, 3, left, makePosition(2, 10), makePosition(2, 12))
-	verdict := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+	verdict := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 	if len(verdict.truncations) != 1 || verdict.isAmbiguous {
 		t.Errorf("the verdict is %+v, expected one truncation and no ambiguity", verdict)
 	}
@@ -181,23 +180,15 @@ func TestForkBeforeALongUnloggedTermIsNoticed(t *testing.T) {
 }
 
 // The second history has more unlogged terms than its leadership lists.
-func TestForkBeforeManyUnloggedTerms(t *testing.T) {
+func TestLegacyForkBeforeManyUnloggedTermsIsReported(t *testing.T) {
 	verdict := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
 		testLeadership{first: 20, isUnlogged: true},
 		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, ancestors: []int{1}},
 	)
-	t.Run("IsReported", func(t *testing.T) {
-		if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
-			t.Error("the fork is neither truncated nor reported")
-		}
-	})
-	t.Run("IsSeparated", func(t *testing.T) {
-		knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the first history is not discarded`})
-		if len(verdict.truncations) == 0 {
-			t.Error("the first history is not discarded")
-		}
-	})
+	if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
+		t.Error("the fork is neither truncated nor reported")
+	}
 }
 
 // The last leadership continues the first. Its first link repeats a part of either chain.
@@ -216,7 +207,7 @@ func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
 func TestBatchFromBeforeARecordedForkIsNotReplayed(t *testing.T) {
 	base := &recoverypb.Base{Position: &backuppb.Position{Generation: 1, Index: 10}, ForkVersion: 5}
 	for mapVersion, expected := range map[uint64]bool{4: false, 5: true} {
-		if actual := isBatchReplayed(base, &backuppb.Position{Generation: 1, Index: 20}, 1, mapVersion); actual != expected {
+		if actual := isLegacyBatchReplayed(base, &backuppb.Position{Generation: 1, Index: 20}, 1, mapVersion); actual != expected {
 			t.Errorf("the batch of map version %d is replayed: %v, expected %v", mapVersion, actual, expected)
 		}
 	}
@@ -234,7 +225,7 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 		table.addLink(&backuppb.Link{Previous: previous, Last: last, Leadership: leadership}, id, 0)
 	}
 	isSeparated := func() bool {
-		verdict := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		verdict := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 		return len(verdict.truncations) == 1 && !verdict.isAmbiguous
 	}
 	addLink(1, 1, &backuppb.KeySpan{}, makePosition(1, 9), makePosition(1, 10), makePosition(1, 150))
@@ -271,7 +262,7 @@ func TestBatchThatADiscardedSiblingHasLoggedIsRemoved(t *testing.T) {
 		table.addLink(links[id], id+1, 0)
 	}
 	isRemoved := func(keys *backuppb.KeySpan) bool {
-		verdict := (&history{bases: []*recoverypb.Base{{Span: keys}}, leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		verdict := newJudgedHistory(&recoverypb.Base{Span: keys}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 		set := &backuppb.ChangeSet{Links: slices.Clone(links[:1]), Batches: []*backuppb.ChangeBatch{{Span: &backuppb.KeySpan{}, Position: makePosition(15)}}}
 		return len(verdict.removeDiscarded(set)) == 1
 	}
@@ -308,8 +299,8 @@ func TestOnlyKeyChangesThatABaseWouldReplayCountAsDiscarded(t *testing.T) {
 			Links:      []*backuppb.Link{{Last: leadership.Last, Leadership: leadership}},
 			Batches:    []*backuppb.ChangeBatch{{Position: leadership.Last, Changes: changes}},
 		}).MarshalVT()
-		h := newHistory(baseReader{}, []*recoverypb.Base{test.base}, backup.IndexSchema.ListRowSpans, verdict)
-		err := h.useLog(t.Context(), vfs.NewMem(), "scratch", func(h *history) error { return h.addChangeSet(message, 1) })
+		h := newLegacyHistory(makeHistoryRequest(vfs.NewMem(), test.base), verdict)
+		err := h.useLog(t.Context(), func(h *history) error { return h.addChangeSet(message, 1) })
 		if err != nil || h.hasDiscardedChanges != test.expected {
 			t.Errorf("%s: hasDiscardedChanges is %v with the error %v, expected %v", name, h.hasDiscardedChanges, err, test.expected)
 		}

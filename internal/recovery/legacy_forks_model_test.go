@@ -184,7 +184,7 @@ func generateForkModel(seed uint64) *forkModel {
 
 // recoverRange returns the verdict for r, and the IDs of the batches of its keys that it lacks or has in excess.
 func (m *forkModel) recoverRange(r modelRange) (verdict forkVerdict, missing, excess []int64) {
-	h := &history{bases: []*recoverypb.Base{{Span: makeModelSpan(r.start, r.end)}}, leaderships: leadershipTable{}, lastChangeMs: math.MaxInt64}
+	h := newJudgedHistory(&recoverypb.Base{Span: makeModelSpan(r.start, r.end)}, legacyState{leaderships: leadershipTable{}, lastChangeMs: math.MaxInt64})
 	for _, message := range m.messages {
 		h.leaderships.addLink(message.set.Links[0], message.extentID, 0)
 	}

@@ -21,14 +21,14 @@ func TestPendingBatchesThatIdleLeadersHaveLoggedAreKept(t *testing.T) {
 	}
 	addLink(1, forked, 1, 9, 10, 20)
 	restored, restarted := addLink(3, forked, 1, 5, 10, 10), addLink(4, unforked, 1, 5, 10, 10)
-	beforeRecovery := (&history{bases: []*recoverypb.Base{{}}, leaderships: table, lastChangeMs: 2}).judgeForks()
+	beforeRecovery := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: 2}).judgeForks()
 	if !beforeRecovery.isDiscarded(restored, restored.Last) || beforeRecovery.isDiscarded(restarted, restarted.Last) {
 		t.Errorf("recover has the truncations %v, expected only that of the restored leader", beforeRecovery.truncations)
 	}
 	recovered := &replication.Descriptor{}
 	replication.AssignIncarnation(recovered, 1)
 	addLink(5, forked, recovered.Generation, 0, 1, 1)
-	h := &history{bases: []*recoverypb.Base{{ReplayFromMs: 1}}, leaderships: table, lastChangeMsByIncarnation: map[uint64]int64{0: 2}}
+	h := newJudgedHistory(&recoverypb.Base{ReplayFromMs: 1}, legacyState{leaderships: table, lastChangeMsByIncarnation: map[uint64]int64{0: 2}})
 	verdict := h.judgeForks()
 	for link, expectedLinkCount := range map[*backuppb.Link]int{restored: 0, restarted: 1} {
 		pending := &backuppb.ChangeBatch{Span: link.Span, Position: &backuppb.Position{Generation: 1, Index: 7}}

@@ -13,12 +13,10 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
-// Voters that are restored from copies can start a second history, whose positions repeat those of the first. Each
-// link and each checkpoint therefore names the leadership that wrote it.
+// These rules separate the histories of a log whose checkpoints have no digests. See legacy_log.go. Each link and each
+// checkpoint names the leadership that wrote it.
 //
 //  1. In one history, the leaderships of a key have disjoint positions, nested spans and the same terms. Two that do
 //     not prove a fork, whatever the clocks. Nothing is discarded without that proof.
@@ -29,10 +27,6 @@ import (
 //     resume position on, so they are not needed after that, or at all if it has none of their entries.
 //  5. Any conflict that remains is reported as ambiguous, and nothing is discarded.
 //  6. A later history in which no row has changed is discarded instead of the earlier one, and that is reported.
-
-// ErrForkedSurvivor reports surviving replicas whose history is unknown.
-var ErrForkedSurvivor = rpc.NewError(711, "the log has two histories, and surviving replicas have entries that may belong to the discarded one; "+
-	"move their index directories away to recover the history that was served last, or repeat the recovery with --trust-single-survivor to copy their rows unchecked")
 
 // leadershipKey distinguishes the spans that one leadership has had, because a split ends the wider one.
 type leadershipKey struct {
@@ -88,10 +82,6 @@ func (t leadershipTable) addCheckpoint(manifest *backuppb.Manifest) {
 	for _, chunk := range manifest.Chunks {
 		t.addLeadership(manifest.Leadership, chunk.ExtentId, manifest.MapVersion)
 	}
-}
-
-func getIncarnation(position *backuppb.Position) uint64 {
-	return replication.GetIncarnation(position.GetGeneration())
 }
 
 // ownsKeysOf reports whether r has owned any of keys, in the incarnation of position.

@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+)
+
+const (
+	// prefixChainedEntries starts the scratch keys of the entries of a link. It continues with the index of the run and
+	// the position of the link. No row key starts with it.
+	prefixChainedEntries = 0xfe
+	// chainedEntryLength is the size of a position and a digest, of which such a value has one for each entry.
+	chainedEntryLength = 24
+)
+
+// chainedLink is a link with its batches.
+type chainedLink struct {
+	*backuppb.Link
+	writer  chainWriter
+	batches []*backuppb.ChangeBatch
+}
+
+// newChainedLink returns nil if a batch of link lacks its digests.
+func newChainedLink(set *backuppb.ChangeSet, link *backuppb.Link, extentID uint64) *chainedLink {
+	chained := &chainedLink{Link: link, writer: chainWriter{extentID, string(link.Span.GetStart()), string(link.Span.GetEnd())}}
+	if link.Leadership != nil {
+		chained.writer.id = link.Leadership.Id
+	}
+	for _, batch := range set.Batches { // The children of a split share the batches of their parent.
+		if !batch.Position.IsAfter(link.Previous) || batch.Position.IsAfter(link.Last) || !batch.Span.Overlaps(link.Span) {
+			continue
+		}
+		if len(batch.Entries) == 0 {
+			return nil
+		}
+		chained.batches = append(chained.batches, batch)
+	}
+	slices.SortFunc(chained.batches, func(a, b *backuppb.ChangeBatch) int { return a.Position.Compare(b.Position) })
+	return chained
+}
+
+func getEntryPosition(batch *backuppb.ChangeBatch, entry *backuppb.ChainedEntry) *backuppb.Position {
+	return &backuppb.Position{Generation: batch.Position.GetGeneration(), Index: entry.Index}
+}
+
+// runTable assembles links into runs. Two writers can divide one history into different links, so a root or a tip can
+// be any entry of another run. The digests of all entries can exceed memory, and are in the scratch database.
+type runTable struct {
+	mutex sync.Mutex
+	runs  []*chainRun
+	// indexesByTip locates the run that a link can extend.
+	indexesByTip map[runTip]int
+}
+
+type runTip struct {
+	writer chainWriter
+	digest uint64
+}
+
+// addLink extends or starts a run, and adds the entries of link to writes.
+func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion uint64) error {
+	rootDigest, tipDigest := link.IdleDigest, link.IdleDigest
+	nowMs := time.Now().UnixMilli()
+	electionMs := cluster.DiscardFutureTime(link.Leadership.GetStartMs(), nowMs)
+	var entries []byte
+	var lastChangeMs, lastWriteMs int64
+	for index, batch := range link.batches {
+		if index == 0 {
+			rootDigest = batch.PreviousDigest
+		}
+		for _, entry := range batch.Entries {
+			entries = binary.BigEndian.AppendUint64(appendPosition(entries, getEntryPosition(batch, entry)), entry.Digest)
+			tipDigest = entry.Digest
+		}
+		lastChangeMs = cluster.DiscardFutureTime(batch.FindNewestTimeMs(), nowMs)
+		if hasKeyChange(batch) {
+			lastWriteMs = lastChangeMs
+		}
+	}
+	if rootDigest == 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	runIndex, isContinued := t.indexesByTip[runTip{link.writer, rootDigest}]
+	if !isContinued {
+		runIndex = len(t.runs)
+		t.runs = append(t.runs, &chainRun{
+			writer: link.writer, span: link.Span, rootDigest: rootDigest, tipDigest: rootDigest, rootPosition: link.Previous, tipPosition: link.Last,
+		})
+	}
+	run := t.runs[runIndex]
+	delete(t.indexesByTip, runTip{link.writer, rootDigest})
+	t.indexesByTip[runTip{link.writer, tipDigest}] = runIndex
+	completeMs := cluster.DiscardFutureTime(link.CompleteMs, nowMs)
+	run.lastPosition = backuppb.SelectLater(run.lastPosition, link.Last)
+	linkMs := max(electionMs, completeMs, lastChangeMs)
+	run.startMs = selectEarlierMs(run.startMs, linkMs)
+	run.lastMs = max(run.lastMs, linkMs)
+	run.lastWriteMs = max(run.lastWriteMs, lastWriteMs)
+	if link.Leadership != nil && completeMs >= electionMs {
+		run.confirmedElectionMs = selectEarlierMs(run.confirmedElectionMs, electionMs)
+	}
+	run.forkVersion = max(run.forkVersion, forkVersion)
+	if len(entries) == 0 {
+		return nil
+	}
+	run.tipDigest = tipDigest
+	run.tipPosition = link.Last
+	return writes.Set(appendPosition(binary.BigEndian.AppendUint32([]byte{prefixChainedEntries}, uint32(runIndex)), link.Last), entries, nil)
+}
+
+// addCheckpoint adds a run without changes. It follows the last call of addLink.
+func (t *runTable) addCheckpoint(manifest *backuppb.Manifest) {
+	startMs := cluster.DiscardFutureTime(manifest.StartMs, time.Now().UnixMilli())
+	t.runs = append(t.runs, &chainRun{
+		span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
+		rootPosition: manifest.Position, tipPosition: manifest.Position, lastPosition: manifest.Position,
+		startMs: startMs, lastMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
+	})
+}
+
+// markRuns sets the marks of all runs, which include those of baseDigests.
+func (t *runTable) markRuns(scratch *pebble.DB, baseDigests []uint64) error {
+	isMarked := map[uint64]bool{}
+	for _, digest := range baseDigests {
+		isMarked[digest] = true
+	}
+	for _, run := range t.runs {
+		isMarked[run.rootDigest] = true
+		isMarked[run.tipDigest] = true
+		run.marks = []chainMark{{digest: run.rootDigest}}
+	}
+	links, err := scratch.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixChainedEntries}, UpperBound: []byte{prefixChainedEntries + 1}})
+	if err != nil {
+		return err
+	}
+	for isValid := links.First(); isValid; isValid = links.Next() {
+		run := t.runs[binary.BigEndian.Uint32(links.Key()[1:])]
+		for entry := range slices.Chunk(links.Value(), chainedEntryLength) {
+			if mark := &run.marks[len(run.marks)-1]; mark.lastPosition == nil {
+				mark.lastPosition = &backuppb.Position{Generation: binary.BigEndian.Uint64(entry), Index: binary.BigEndian.Uint64(entry[8:]) - 1}
+			}
+			if digest := binary.BigEndian.Uint64(entry[16:]); isMarked[digest] {
+				run.marks = append(run.marks, chainMark{digest: digest})
+			}
+		}
+	}
+	for _, run := range t.runs {
+		run.marks[len(run.marks)-1].lastPosition = run.lastPosition
+	}
+	return errors.Join(links.Error(), links.Close())
+}
