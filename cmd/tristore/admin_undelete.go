@@ -26,10 +26,14 @@ func newUndeleteCommand(flags *adminFlags) *cobra.Command {
 		Use: "undelete BUCKET", Short: "Copy back the objects that were deleted since a time", Args: cobra.ExactArgs(1),
 		Long: `Copy back the objects that were deleted since a time.
 
-A deleted object returns with its ETag and metadata, and a new modification time. A permanently
-deleted version returns to its position, with its version ID and time; first correct any lifecycle
-rule that would expire it again. The time is within quarantine_period. If the bucket was deleted
-too, create it again first. Multipart uploads that were aborted do not return.
+A deleted key gets the object that it had at --time, with its ETag and metadata, and a new
+modification time. If it was overwritten between --time and its deletion, the command names it and
+exits with 2; --latest restores the last object instead. A key that was created after --time gets
+its last object. A permanently deleted version returns to its position, with its version ID and
+time; first correct any lifecycle rule that would expire it again.
+
+The time is within quarantine_period. If the bucket was deleted too, create it again first.
+Multipart uploads that were aborted do not return.
 
 It uses the admin certificate in the security directory, and sorts the log in $TMPDIR.
 With --json it prints one JSON object for each object or version.`,
@@ -56,6 +60,7 @@ With --json it prints one JSON object for each object or version.`,
 	command.Flags().StringVar(&timeText, "time", "", "undo the deletions since this `time`: RFC 3339, or a duration before now such as 30m")
 	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "list the objects, and copy nothing")
 	command.Flags().BoolVar(&request.Overwrites, "overwrite", false, "also replace the keys that exist again")
+	command.Flags().BoolVar(&request.RestoresLatest, "latest", false, "restore the last object of each key, even if it had another one at --time")
 	command.Flags().Var(&history, "history", historyFlagUsage+"; the default is the running one")
 	return command
 }
@@ -82,7 +87,7 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter
 	if request.IsDryRun {
 		verb = "would restore"
 	}
-	var restoredCount, skippedCount, failedCount int
+	var restoredCount, skippedCount, failedCount, overwrittenCount int
 	var outputErr error
 	gaps, err := client.Undelete(command.Context(), request, func(outcome recovery.UndeletedObject) {
 		name := strconv.Quote(outcome.Key)
@@ -101,6 +106,12 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter
 			line = fmt.Sprintf("skipped %s: the key exists; --overwrite replaces it", name)
 		default:
 			restoredCount++
+			if !outcome.WrittenAt.IsZero() {
+				line += fmt.Sprintf("; it was written after --time, at %s", outcome.WrittenAt.Format(time.RFC3339))
+			} else if !outcome.OmittedWriteAt.IsZero() {
+				overwrittenCount++
+				line += fmt.Sprintf("; this is the object of --time, not the one that replaced it at %s", outcome.OmittedWriteAt.Format(time.RFC3339))
+			}
 		}
 		if flags.printJSON {
 			outputErr = cmp.Or(outputErr, writeJSON(command.OutOrStdout(), outcome))
@@ -114,9 +125,17 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter
 	if failedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d objects were not restored; the same command tries them again", failedCount))
 	}
-	gapErr := buildResultError(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
-	if err != nil && gapErr != nil { // The exit status is that of err.
-		return fmt.Errorf("%w\n%s", err, gapErr.Error())
+	var warnings []string
+	if overwrittenCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d keys were overwritten between --time and their deletion; "+
+			"to get their last objects instead, repeat the command with --latest --overwrite", overwrittenCount))
 	}
-	return cmp.Or(err, gapErr)
+	if len(gaps) > 0 {
+		warnings = append(warnings, "the log has a gap, so deletions may be missing for the keys "+strings.Join(gaps, ", and "))
+	}
+	warning := buildResultError(len(warnings) > 0, exitWarning, "%s", strings.Join(warnings, "\n"))
+	if err != nil && warning != nil { // The exit status is that of err.
+		return fmt.Errorf("%w\n%s", err, warning.Error())
+	}
+	return cmp.Or(err, warning)
 }

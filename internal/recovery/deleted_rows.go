@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,10 +27,18 @@ type deletedRow struct {
 	deletedMs int64
 	// wasCurrent reports that it was deleted from the key's object row.
 	wasCurrent bool
+	// original is the object that was current at the first deletion time to undo, if that is another one.
+	original *indexpb.Object
+	// isRecent reports that object was written at or after that time.
+	isRecent bool
 }
 
 func (r deletedRow) describeObject() UndeletedObject {
-	return UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC()}
+	outcome := UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC()}
+	if r.isRecent {
+		outcome.WrittenAt = time.UnixMilli(r.object.ModifiedMs).UTC()
+	}
+	return outcome
 }
 
 func (r deletedRow) describeVersion() UndeletedObject {
@@ -57,6 +66,7 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 	var rows []deletedRow
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		row, err := decodeDeletedRow(iterator.Value())
+		row.isRecent = row.original != nil || row.object.ModifiedMs >= since.UnixMilli()
 		if err == nil && len(rows) > 0 && rows[0].key != row.key {
 			err = visit(rows)
 			rows = nil
@@ -74,18 +84,22 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 
 // sortDeletedRows stores the last deletion of each version from the object row, and from the history, in the scratch database.
 func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
-	h.visitDeletion = func(rowKey, value []byte, timeMs int64) error {
+	h.visitDeletion = func(state *rowState, timeMs int64) error {
 		if timeMs < since.UnixMilli() {
 			return nil
 		}
-		change := replication.Change{Kind: replication.ChangeSet, Key: rowKey, Value: value}
+		change := replication.Change{Kind: replication.ChangeSet, Key: state.key, Value: state.value}
 		encoded := backup.AppendChange(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), change)
+		if len(state.originalValue) > 0 {
+			change.Value = state.originalValue
+			encoded = backup.AppendChange(encoded, change)
+		}
 		row, err := decodeDeletedRow(encoded)
 		if err != nil {
 			return err
 		}
 		sortKey := append(appendEscapedKey([]byte{prefixDeletedRow}, []byte(row.key)), 0, 1)
-		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^row.object.VersionNumber), rowKey[0])
+		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^row.object.VersionNumber), state.key[0])
 		writes := h.scratch.Database().NewBatch()
 		defer writes.Close()
 		return errors.Join(writes.Set(sortKey, encoded, nil), h.scratch.Commit(writes, pebble.NoSync))
@@ -98,13 +112,21 @@ func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
 	return nil
 }
 
+// decodeDeletedRow takes the time of a deletion, the deleted row, and its original value if it has one.
 func decodeDeletedRow(encoded []byte) (deletedRow, error) {
 	row := deletedRow{object: &indexpb.Object{}, deletedMs: int64(binary.BigEndian.Uint64(encoded))}
+	original := &indexpb.Object{}
+	target := row.object
 	err := backup.VisitChanges(encoded[timeLength:], func(change replication.Change) error {
 		indexKey, isObjectRow := rangestate.ParseVersionRowKey(change.Key)
 		row.key = string(indexkey.Name(indexKey))
 		row.wasCurrent = isObjectRow
-		return indexpb.DecodeRow(change.Value, row.object)
+		err := indexpb.DecodeRow(change.Value, target)
+		if target == original && isObjectRow && !original.IsDeleteMarker && original.VersionId != row.object.VersionId {
+			row.original = original
+		}
+		target = original
+		return err
 	})
 	return row, err
 }
@@ -117,9 +139,11 @@ func appendDeletedRow(rows []deletedRow, row deletedRow) []deletedRow {
 	}
 	last := &rows[len(rows)-1]
 	wasCurrent := last.wasCurrent || row.wasCurrent
+	original := cmp.Or(last.original, row.original)
 	if row.deletedMs > last.deletedMs {
 		*last = row
 	}
 	last.wasCurrent = wasCurrent
+	last.original = original
 	return rows
 }

@@ -144,8 +144,8 @@ func findLastDeletions(t *testing.T, messages [][]byte) map[string]string {
 		for _, message := range messages {
 			err = cmp.Or(err, h.addChangeSet(message, 0))
 		}
-		h.visitDeletion = func(key, value []byte, _ int64) error {
-			deletedValues[string(key)] = string(value)
+		h.visitDeletion = func(row *rowState, _ int64) error {
+			deletedValues[string(row.key)] = string(row.value)
 			return nil
 		}
 		return cmp.Or(err, h.scanLatest(t.Context(), base, nil, backup.IndexSchema.ListRowSpans(nil)[0], func(_, _ []byte) {}))

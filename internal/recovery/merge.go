@@ -22,6 +22,9 @@ type rowState struct {
 	exists     bool
 	// order is that of the last change, and empty if the base has the last value.
 	order []byte
+	// isChangedSince reports a change at or after Base.ReplayFromMs. originalValue is the value before it, or empty.
+	isChangedSince bool
+	originalValue  []byte
 }
 
 // spanDeletion is a ChangeDeleteSpan that may cover the following rows.
@@ -34,6 +37,7 @@ type rowMerger struct {
 	lastPosition []byte
 	// checkpointPosition is nil, or the encoded position of the base's rows. Replayed changes can precede it.
 	checkpointPosition []byte
+	sinceMs            int64
 	// next is the change at the iterator. Its kind is zero after the last.
 	next      replication.Change
 	deletions []spanDeletion
@@ -49,7 +53,7 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	if err != nil {
 		return err
 	}
-	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit, visitDeletion: h.visitDeletion}
+	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit, visitDeletion: h.visitDeletion, sinceMs: base.ReplayFromMs}
 	if base.ReplayFromMs != 0 {
 		m.checkpointPosition = appendPosition(nil, base.Checkpoint.GetPosition())
 	}
@@ -65,6 +69,9 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 
 // getOrder returns that of the change at the iterator.
 func (m *rowMerger) getOrder() []byte { return m.changes.Key()[len(m.changes.Key())-orderLength:] }
+
+// getTimeMs returns that of the change at the iterator.
+func (m *rowMerger) getTimeMs() int64 { return int64(binary.BigEndian.Uint64(m.changes.Value())) }
 
 func (m *rowMerger) decodeNext(isValid bool) error {
 	m.next = replication.Change{}
@@ -125,6 +132,12 @@ func (m *rowMerger) applyChanges(lastPosition []byte) error {
 	row := &m.row
 	for m.next.Kind != 0 && bytes.Equal(m.next.Key, row.key) && bytes.Compare(m.getOrder()[:len(lastPosition)], lastPosition) <= 0 {
 		order := m.getOrder()
+		if m.sinceMs != 0 && !row.isChangedSince && m.getTimeMs() >= m.sinceMs {
+			row.isChangedSince = true
+			if row.exists {
+				row.originalValue = bytes.Clone(row.value)
+			}
+		}
 		switch {
 		case m.next.Kind == replication.ChangeSet:
 			row.value = append(row.value[:0], m.next.Value...)
@@ -146,7 +159,7 @@ func (m *rowMerger) applyChanges(lastPosition []byte) error {
 }
 
 // deletionVisitor receives a row that was deleted at timeMs. Its slices are valid until it returns.
-type deletionVisitor func(key, value []byte, timeMs int64) error
+type deletionVisitor func(row *rowState, timeMs int64) error
 
 // reportDeletion reports that the change at the iterator deletes the current row.
 func (m *rowMerger) reportDeletion() error {
@@ -156,7 +169,7 @@ func (m *rowMerger) reportDeletion() error {
 	if isRepeated, err := m.isDeletionRepeated(); isRepeated || err != nil {
 		return err
 	}
-	return m.visitDeletion(m.row.key, m.row.value, int64(binary.BigEndian.Uint64(m.changes.Value())))
+	return m.visitDeletion(&m.row, m.getTimeMs())
 }
 
 // isDeletionRepeated reports whether the batch of the deletion at the iterator goes on to write the current row.

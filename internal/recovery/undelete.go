@@ -33,6 +33,8 @@ type UndeleteRequest struct {
 	// Since is the time of the earliest deletion to undo. It is within the quarantine period.
 	Since                time.Time
 	Overwrites, IsDryRun bool
+	// RestoresLatest selects the last object of a key that was overwritten after Since, instead of the one that it had then.
+	RestoresLatest bool
 	// ScratchFS and ScratchDirectory locate a directory that is replaced, and removed afterwards.
 	ScratchFS        vfs.FS
 	ScratchDirectory string
@@ -46,6 +48,10 @@ type UndeletedObject struct {
 	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
 	Size           uint64    `json:"size"`
 	DeletedAt      time.Time `json:"deleted_at"`
+	// WrittenAt is set if the object was written after UndeleteRequest.Since.
+	WrittenAt time.Time `json:"written_at,omitzero"`
+	// OmittedWriteAt is set if the object is the one of that time, and a later write of the key is not restored.
+	OmittedWriteAt time.Time `json:"omitted_write_at,omitzero"`
 	// IsSkipped reports that the key exists, and was not replaced.
 	IsSkipped bool   `json:"skipped"`
 	Error     string `json:"error,omitempty"`
@@ -217,7 +223,7 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 //
 // Each version that the key no longer has returns to its position. The newest is first, and a failure ends the work
 // on the key, so that an older version is never current by mistake. If the newest row was the current object and is
-// not current after that, for example because a delete marker hides it, a copy of it becomes a new object.
+// not current after that, for example because a delete marker hides it, a copy of the key's object becomes a new one.
 func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVersions bool) {
 	isNewestCurrent := false
 	if hasVersions {
@@ -245,9 +251,23 @@ func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVers
 		}
 	}
 	if len(rows) > 0 && rows[0].wasCurrent && !isNewestCurrent {
-		response, err := u.callGateway(ctx, rows[0], false, u.request.IsDryRun)
-		u.reportOutcome(rows[0].describeObject(), response.GetIsSkipped(), err)
+		u.undeleteObject(ctx, rows[0])
 	}
+}
+
+// undeleteObject copies the object that the key of row had at Since. It copies that of row if the key had none, or
+// with RestoresLatest.
+func (u *undeletion) undeleteObject(ctx context.Context, row deletedRow) {
+	var omittedWriteAt time.Time
+	if row.original != nil && !u.request.RestoresLatest {
+		omittedWriteAt = time.UnixMilli(row.object.ModifiedMs).UTC()
+		row.object = row.original
+		row.isRecent = false
+	}
+	response, err := u.callGateway(ctx, row, false, u.request.IsDryRun)
+	outcome := row.describeObject()
+	outcome.OmittedWriteAt = omittedWriteAt
+	u.reportOutcome(outcome, response.GetIsSkipped(), err)
 }
 
 // dropUnneededMarkers keeps a delete marker only if it is older than the deletions to undo, and either hid a version
