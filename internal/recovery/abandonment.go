@@ -53,6 +53,11 @@ func (c *Client) abandonReplicas(ctx context.Context, declared declaration) erro
 		if err := c.checkFutureVoters(ctx, store, surveyed, lost); err != nil {
 			return err
 		}
+		if store == backup.IndexStore {
+			if err := c.checkAgeOfCopies(ctx, surveyed, lost); err != nil {
+				return err
+			}
+		}
 		for _, nodeID := range declared.abandonedNodeIDs {
 			if slices.ContainsFunc(lost, func(span *backuppb.KeySpan) bool { return len(surveyed.listReplicas(nodeID, span)) > 0 }) {
 				requests[nodeID] = append(requests[nodeID], &recoverypb.AbandonRequest{Store: store, Spans: lost})
