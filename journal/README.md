@@ -277,6 +277,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)
 - [Undelete reported a gap on a healthy cluster](bug-undelete-reported-false-gap.md)
 - [`undelete` restored objects that were deleted before `--time`](bug-undelete-restores-earlier-deletions.md)
+- [`undelete` restored the overwriting bytes and reported success](bug-undelete-restored-later-bytes.md)
 - [`undelete` copied another owner's objects, or found no deleted bucket](bug-undelete-selects-wrong-buckets.md)
 - [A group that could not be fenced was not rebuilt](bug-unfenced-group-is-not-rebuilt.md)
 - [A drive whose reads all failed kept its slots](bug-unreadable-drive-is-never-failed.md)
@@ -335,6 +336,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Recovering the metadata from the data drives](metadata-recovery.md)
 - [The change log continues without control](spare-log-extents.md)
 - [A full cluster records its deletions in tombstones](extent-tombstones.md)
+- [Chaining the change log by digests](chained-log.md)
 - [Nine voters, and how they change](nine-voters.md)
 - [Node authority](node-authority.md)
 - [Encryption between nodes](node-encryption.md)

@@ -26,8 +26,12 @@ of the records with the right lengths, beginning with that of their extents, and
 
 An order ends at the first part whose stored checksum differs, which places parts that were stored in another order. Only the ETag accepts an order. The search ends after about a million steps, and reads at most 4 GiB plus four times the object for checksums.
 
-It remains open beyond those limits, and without checksums. A completed object keeps neither the IDs nor the ETags of its parts, so n parts of equal size have n! orders, and only the
+The search fails beyond those limits, and without checksums. A completed object keeps neither the IDs nor the ETags of its parts, so n parts of equal size have n! orders, and only the
 digest of a whole order can be checked. With eight reversed parts of 5 MiB, 40 of 40 locators stay dangling without checksums, and none with them. Those keys are listed.
+
+The order is lost, so 0.5.0 avoids the case instead. Only rows from before a merge by 0.3.0 need the search, and such a replica has no change digest, which starts at the first checkpoint of
+cluster version 5. `--accept-data-loss` refuses those copies if such a checkpoint has their keys; `recover` then has the right rows. Refusing all copies older than the quarantine was rejected:
+their repair works for every later release, and they are the only way back from a wrong change that was committed. The search stays for clusters without a later checkpoint.
 
 If a record has several copies, they are read first. The repacker abandons an output that it cannot read back, and the recovery could choose that one.
 
@@ -35,7 +39,7 @@ If a record has several copies, they are read first. The repacker abandons an ou
 
 `TestAcceptedLossKeepsObjectsThatWereCompactedSinceTheCopies`, `TestStaleFileDoesNotHideADeletedExtent` and `TestCopiesMatchOnlyUnambiguousRuns`. `TestCopiesMatchARecordThatRelease030Merged`, `TestMergedRecordWithOtherBytesMovesNoLocator` and `TestRelocationAvoidsAnUnreadableOutput`.
 `TestPartChecksumsOrderConcurrentPartsThatRelease030Merged`, `TestMatchingPartChecksumsMoveNoLocatorWithoutTheETag`.
-`TestCopiesMatchConcurrentPartsThatRelease030Merged` is expected to fail.
+`TestConcurrentPartsThatRelease030MergedMoveNoLocator` and `TestCopiesFromBeforeVersion5AreRefusedBesideALaterCheckpoint`.
 
 ## Cost
 

@@ -40,13 +40,19 @@ type chainSelection struct {
 	lastMs int64
 }
 
+// chainEnd describes the end of the selected history of keys.
+type chainEnd struct {
+	keys   *backuppb.KeySpan
+	digest uint64
+}
+
 // chainState is what a history needs to follow digests.
 type chainState struct {
 	// runs is nil in the second read.
 	runs       *runTable
 	selections map[*recoverypb.Base]chainSelection
-	// lastStates has the digest at the end of the history, for all keys of the bases in order.
-	lastStates []backup.Assignment[uint64]
+	// ends divide the keys of the bases, in order.
+	ends []chainEnd
 	// hasDiscardedWrites reports that the operator has selected a history that lacks writes of another one.
 	hasDiscardedWrites bool
 	// hasUnprovedSurvivor reports a trusted survivor that may belong to another history than the other keys.
@@ -206,11 +212,11 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 			survivorErr = fmt.Errorf("the keys %s: %w", FormatSpan(part.keys), ErrForkedSurvivor)
 			continue
 		}
-		lastState := backup.Assignment[uint64]{Span: part.keys, Candidate: path.head.digest}
+		end := chainEnd{keys: part.keys, digest: path.head.digest}
 		if base.Checkpoint == nil && (len(selection.lastPositions) == 0 || !path.digests[base.Digest] && base.Position.IsAfter(path.head.position)) {
-			lastState.Candidate = base.Digest
+			end.digest = base.Digest
 		}
-		selected.lastStates = append(selected.lastStates, lastState)
+		selected.ends = append(selected.ends, end)
 		needsSecondRead = needsSecondRead || !isWhole || !base.Checkpoint.EqualVT(part.base.Checkpoint)
 		selected.hasDiscardedWrites = selected.hasDiscardedWrites || isChosen && slices.ContainsFunc(removeSupersededRuns(part.runs), func(run *chainRun) bool {
 			return run.lastWriteMs != 0 && !path.digests[run.tipDigest]
@@ -226,7 +232,7 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 		return nil, survivorErr
 	}
 	if !needsSecondRead {
-		h.chain.lastStates = selected.lastStates
+		h.chain.ends = selected.ends
 		h.chain.hasDiscardedWrites = selected.hasDiscardedWrites
 		return nil, nil
 	}
@@ -235,17 +241,13 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 	return next, nil
 }
 
-// findLastDigest returns the change digest of the rows of keys, which is a result of listGroupSpans for base.
-// It returns zero if that is unknown.
-func (h *history) findLastDigest(base *recoverypb.Base, keys *backuppb.KeySpan) uint64 {
-	if base.IgnoresLog {
-		return base.Digest
-	}
+// findChainEnd takes a result of listGroupSpans. It returns the zero value under the legacy rules.
+func (h *history) findChainEnd(keys *backuppb.KeySpan) chainEnd {
 	if h.chain == nil {
-		return 0
+		return chainEnd{}
 	}
-	states := h.chain.lastStates
-	return states[sort.Search(len(states), func(index int) bool { return states[index].Span.EndsAfter(keys.GetStart()) })].Candidate
+	ends := h.chain.ends
+	return ends[sort.Search(len(ends), func(index int) bool { return ends[index].keys.EndsAfter(keys.GetStart()) })]
 }
 
 // basePart is keys of a base that have the same runs.

@@ -48,14 +48,16 @@ type chainGraph struct {
 	runs []*chainRun
 	// parents has the preceding mark of each digest, except the roots of the trees.
 	parents map[uint64]chainMark
-	// rootPositions has the highest rootPosition of each rootDigest.
+	// rootPositions has the lowest rootPosition of each rootDigest.
 	rootPositions map[uint64]*backuppb.Position
 }
 
 func newChainGraph(runs []*chainRun) *chainGraph {
 	g := &chainGraph{runs: runs, parents: map[uint64]chainMark{}, rootPositions: map[uint64]*backuppb.Position{}}
 	for _, run := range runs {
-		g.rootPositions[run.rootDigest] = backuppb.SelectLater(g.rootPositions[run.rootDigest], run.rootPosition)
+		if position, isKnown := g.rootPositions[run.rootDigest]; !isKnown || position.IsAfter(run.rootPosition) {
+			g.rootPositions[run.rootDigest] = run.rootPosition
+		}
 		for index, mark := range run.marks[1:] {
 			g.parents[mark.digest] = run.marks[index]
 		}

@@ -18,7 +18,10 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-var chainSeedCount = flag.Int("chain-seeds", 1000, "the number of logs that the model of the chained log generates")
+var (
+	chainSeedCount = flag.Int("chain-seeds", 1000, "the number of logs that the model of the chained log generates")
+	firstChainSeed = flag.Uint64("first-chain-seed", 0, "the seed of the first of those logs")
+)
 
 // chainedChange is an entry that adds a row of its own, and overwrites the shared row of its key.
 type chainedChange struct {
@@ -389,7 +392,11 @@ func (m *chainModel) checkRecoveries(t *testing.T) (isForked bool, err error) {
 
 func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 	var restoredCount, forkedCount int
-	for seed := range uint64(*chainSeedCount) {
+	seeds := []uint64{2134, 6942, 13701, 28158} // Each has found a defect.
+	for offset := range uint64(*chainSeedCount) {
+		seeds = append(seeds, *firstChainSeed+offset)
+	}
+	for _, seed := range seeds {
 		m := newChainModel(seed)
 		m.hasGaps = seed%3 == 0
 		for range 10 + m.random.IntN(70) {

@@ -300,8 +300,10 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 	spec := replication.RestoreSpec{Descriptor: r.request.Template.CloneVT()}
 	spec.Descriptor.StartKey = keys.Start
 	spec.Descriptor.EndKey = keys.End
-	if h.lastPosition == nil { // Otherwise the rows end before the history does.
-		spec.ChangeDigest = h.findLastDigest(base, keys)
+	if base.IgnoresLog {
+		spec.ChangeDigest = base.Digest
+	} else if h.lastPosition == nil { // Otherwise the rows end before the history does.
+		spec.ChangeDigest = h.findChainEnd(keys).digest
 	}
 	var secretCipher *backup.SecretCipher
 	if r.request.Store == backup.ControlStore {

@@ -1,0 +1,45 @@
+# Chain the change log by digests
+
+## Problem
+
+Voters that are restored from copies repeat positions. Release 0.4.0 separated the histories afterwards with six rules on terms, times and extent IDs. Each change of those rules was followed by a new bug, and
+[473 of 107,885 generated forks](bug-fork-rules-guessed-from-positions.md) stayed ambiguous, in which case `recover` mixed the histories and warned. A link listed nine terms, so more terms that logged nothing hid its ancestry.
+
+## Design
+
+Replicas already compute a hash chain over the entries that change rows. Terms without changes do not extend it, and splits and snapshots continue it. The log now stores it, and a reader uses the ancestors of one head.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which digests are stored? | Those at the ends of a link, as first planned, or one per entry. | Per entry, about 20 bytes. A new leader repeats links with other batch boundaries, so a link can end inside another. With the ends alone, each such election looks like a fork. |
+| Where does a link's first digest come from? | The coverage that voters exchange, or the writer's own batch. | The batch. A restored follower can hold the coverage of entries that it never had, and would join two histories. |
+| Who selects among heads? | The newest leader, with a list afterwards, or the operator, before anything is restored. | The operator. Both histories have acknowledged writes, a recovery is final, and the "newest" rule had needed an exception for [idle copies](bug-recovery-preferred-idle-copies.md). `undelete` asks the running leaders. |
+| How is a head named? | By digest or by time. | By time. One restore forks every range of a cell, and different nodes restore them. |
+| Does a gap stop the chain? | Refuse always, or cross it if no second history is visible. | Cross it with the existing warning. Refusing would discard everything after one undecodable stripe. A fork inside a gap whose other history ends there too stays invisible. |
+| What does a recovered group start from? | Zero until its first checkpoint, or the digest of the recovered head. | The head. The choice is then in the log, so `undelete` and a second recovery need no rule to repeat it. |
+| What is gated? | All digests, or only that of a manifest. | The manifest's. Links have digests at version 5 too, which 0.4.0 ignores, so no leader with a stale map or an old buffer can break the chain after such a checkpoint. |
+
+The digests of all entries can exceed memory. Consecutive links of a leadership form a run, only the ends of runs stay in memory, and one scan of the scratch database finds them inside other runs.
+
+Clocks remain in three places, none of which can mix rows. They label the heads. They show a rollback after which nothing has changed, which only adds a head to the list. And they keep a lower position from counting as earlier across a gap.
+
+Reading the code for the second question showed a bug of 0.4.0: a follower stored coverage ahead of its applied entries, so its restored copy dropped new changes at those positions as archived. A store now limits its notes when it opens.
+
+## What the model found
+
+`TestGeneratedLogsRecoverOneHistory` generates writes, elections, series of 20 unlogged terms, splits, moves, restarts, checkpoints, snapshots, up to three restores, overflows and lost change sets. It runs the real reader
+without a choice and with each listed one, and compares the rows. It rejected five versions, all of which had passed the earlier seeds:
+
+| Seed | Error |
+| --- | --- |
+| 243, 6942 | A leadership had one start time on both sides of a gap, so `latest` could select the state before it. A first repair ordered its runs afterwards, and tied. A run now starts at its first link. |
+| 646 | A rolled-back state stayed a head although its history had continued, and a later checkpoint made it the latest. |
+| 2134 | A cut before a batch that starts ahead of its link was reported as a gap. |
+| 13701 | A checkpoint of a shared state, written by the other history at a higher position, hid the changes after a gap. |
+| 28158 | A tree counted from the highest position at which its root state was seen, so a piece of the other history fitted before it, and was mixed in without a warning. |
+
+MODEL_RESULT The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery_fork_test.go` covers the first two.
+
+## What stays for one release
+
+`internal/recovery/legacy_*.go` reads the log after checkpoints without digests, and leaders still list their terms for it. The upgrade requests checkpoints, but `undelete` needs the old ones for a quarantine period.
