@@ -59,15 +59,15 @@ type chainState struct {
 	hasUnprovedSurvivor bool
 }
 
-func newChainState() *chainState {
-	return &chainState{runs: &runTable{indexesByTip: map[runTip]int{}}, selections: map[*recoverypb.Base]chainSelection{}}
+func newChainState(nowMs int64) *chainState {
+	return &chainState{runs: &runTable{nowMs: nowMs, indexesByTip: map[runTip]int{}}, selections: map[*recoverypb.Base]chainSelection{}}
 }
 
 // useChainedLog is withHistory for bases that are chained.
 func useChainedLog(ctx context.Context, request historyRequest, use func(*history) error) error {
 	var next *history
 	h := newHistory(request)
-	h.chain = newChainState()
+	h.chain = newChainState(request.nowMs)
 	err := h.useLog(ctx, func(h *history) error {
 		manifests, err := readManifests(ctx, drive.NewClient(h.transport), h.inventory)
 		if err != nil {
@@ -107,7 +107,7 @@ func (h *history) addChainedSet(writes *pebble.Batch, set *backuppb.ChangeSet, e
 }
 
 func (h *history) addChainedLink(writes *pebble.Batch, base *recoverypb.Base, link *chainedLink) (err error) {
-	kept := &backuppb.Link{Span: link.Span, Previous: link.Previous, Last: link.Last, CompleteMs: link.CompleteMs}
+	kept := &backuppb.Link{Span: link.Span, Previous: link.previous, Last: link.Last, CompleteMs: link.CompleteMs}
 	if selection := h.chain.selections[base]; selection.lastPositions != nil {
 		lastPosition := selection.lastPositions[link.writer]
 		kept.CompleteMs = min(kept.CompleteMs, selection.lastMs)
@@ -120,9 +120,6 @@ func (h *history) addChainedLink(writes *pebble.Batch, base *recoverypb.Base, li
 		}
 	}
 	for _, batch := range link.batches {
-		if first := getEntryPosition(batch, batch.Entries[0]); !first.IsAfter(kept.Previous) { // The batch starts before the link.
-			kept.Previous = &backuppb.Position{Generation: first.Generation, Index: first.Index - 1}
-		}
 		batch, truncationErr := truncateBatch(batch, kept.Last)
 		if batch != nil && isBatchReplayed(base, batch.Position, batch.FindNewestTimeMs()) {
 			err = errors.Join(err, truncationErr, h.addBatch(writes, batch, base, link.Span))

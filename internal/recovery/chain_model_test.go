@@ -263,7 +263,7 @@ func (m *chainModel) recoverRows(t *testing.T, choice historyChoice) (result cha
 		return []replication.Span{{Start: append([]byte("o"), keys.Start...), End: append([]byte("o"), keys.End...)}}
 	}
 	h := newHistory(request)
-	h.chain = newChainState()
+	h.chain = newChainState(int64(m.counter))
 	for h != nil && err == nil {
 		var next *history
 		err = h.useLog(t.Context(), func(h *history) (err error) {
@@ -392,7 +392,7 @@ func (m *chainModel) checkRecoveries(t *testing.T) (isForked bool, err error) {
 
 func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 	var restoredCount, forkedCount int
-	seeds := []uint64{2134, 6942, 13701, 28158} // Each has found a defect.
+	seeds := []uint64{2134, 6942, 13701, 28158, 54831} // Each has found a defect.
 	for offset := range uint64(*chainSeedCount) {
 		seeds = append(seeds, *firstChainSeed+offset)
 	}

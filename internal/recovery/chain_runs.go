@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,11 +25,13 @@ type chainedLink struct {
 	*backuppb.Link
 	writer  chainWriter
 	batches []*backuppb.ChangeBatch
+	// previous is Link.Previous, or lower if the first batch starts before that.
+	previous *backuppb.Position
 }
 
 // newChainedLink returns nil if a batch of link lacks its digests.
 func newChainedLink(set *backuppb.ChangeSet, link *backuppb.Link, extentID uint64) *chainedLink {
-	chained := &chainedLink{Link: link, writer: chainWriter{extentID, string(link.Span.GetStart()), string(link.Span.GetEnd())}}
+	chained := &chainedLink{Link: link, previous: link.Previous, writer: chainWriter{extentID, string(link.Span.GetStart()), string(link.Span.GetEnd())}}
 	if link.Leadership != nil {
 		chained.writer.id = link.Leadership.Id
 	}
@@ -42,6 +43,9 @@ func newChainedLink(set *backuppb.ChangeSet, link *backuppb.Link, extentID uint6
 			return nil
 		}
 		chained.batches = append(chained.batches, batch)
+		if first := getEntryPosition(batch, batch.Entries[0]); !first.IsAfter(chained.previous) {
+			chained.previous = &backuppb.Position{Generation: first.Generation, Index: first.Index - 1}
+		}
 	}
 	slices.SortFunc(chained.batches, func(a, b *backuppb.ChangeBatch) int { return a.Position.Compare(b.Position) })
 	return chained
@@ -54,6 +58,9 @@ func getEntryPosition(batch *backuppb.ChangeBatch, entry *backuppb.ChainedEntry)
 // runTable assembles links into runs. Two writers can divide one history into different links, so a root or a tip can
 // be any entry of another run. The digests of all entries can exceed memory, and are in the scratch database.
 type runTable struct {
+	// nowMs is historyRequest.nowMs.
+	nowMs int64
+
 	mutex sync.Mutex
 	runs  []*chainRun
 	// indexesByTip locates the run that a link can extend.
@@ -68,7 +75,7 @@ type runTip struct {
 // addLink extends or starts a run, and adds the entries of link to writes.
 func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion uint64) error {
 	rootDigest, tipDigest := link.IdleDigest, link.IdleDigest
-	nowMs := time.Now().UnixMilli()
+	nowMs := t.nowMs
 	electionMs := cluster.DiscardFutureTime(link.Leadership.GetStartMs(), nowMs)
 	var entries []byte
 	var lastChangeMs, lastWriteMs int64
@@ -94,7 +101,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 	if !isContinued {
 		runIndex = len(t.runs)
 		t.runs = append(t.runs, &chainRun{
-			writer: link.writer, span: link.Span, rootDigest: rootDigest, tipDigest: rootDigest, rootPosition: link.Previous, tipPosition: link.Last,
+			writer: link.writer, span: link.Span, rootDigest: rootDigest, tipDigest: rootDigest, rootPosition: link.previous, tipPosition: link.Last,
 		})
 	}
 	run := t.runs[runIndex]
@@ -120,7 +127,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 
 // addCheckpoint adds a run without changes. It follows the last call of addLink.
 func (t *runTable) addCheckpoint(manifest *backuppb.Manifest) {
-	startMs := cluster.DiscardFutureTime(manifest.StartMs, time.Now().UnixMilli())
+	startMs := cluster.DiscardFutureTime(manifest.StartMs, t.nowMs)
 	t.runs = append(t.runs, &chainRun{
 		span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
 		rootPosition: manifest.Position, tipPosition: manifest.Position, lastPosition: manifest.Position,

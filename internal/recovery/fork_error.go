@@ -41,7 +41,7 @@ func (e *ForkError) ListHistories() (histories []History) {
 	// A late selector also fits the other store, whose links have other times.
 	for index := range len(histories) - 1 {
 		summary := summarizeHeads(histories[index].Heads)
-		histories[index].SelectorMs = max(summary.StartMs, min(summary.LastMs, histories[index+1].Heads[0].StartMs-1))
+		histories[index].SelectorMs = max(1, summary.StartMs, min(summary.LastMs, histories[index+1].Heads[0].StartMs-1))
 	}
 	return histories
 }
@@ -68,7 +68,11 @@ func (e *ForkError) Error() string {
 		if history.SelectorMs != LatestHistoryMs {
 			selector = formatTime(history.SelectorMs, "2006-01-02T15:04:05.000Z")
 		}
-		fmt.Fprintf(&text, "\n  --history %-24s  served until %s in %d key spans", selector, formatTime(summary.LastMs, time.RFC3339), len(history.Heads))
+		end := "a time after this machine's clock"
+		if summary.LastMs != 0 {
+			end = formatTime(summary.LastMs, time.RFC3339)
+		}
+		fmt.Fprintf(&text, "\n  --history %-24s  served until %s in %d key spans", selector, end, len(history.Heads))
 		if summary.LastWriteMs != 0 {
 			fmt.Fprintf(&text, ", last write at %s", formatTime(summary.LastWriteMs, time.RFC3339))
 		}

@@ -87,6 +87,8 @@ type historyRequest struct {
 	// listRowSpans selects the rows of interest.
 	listRowSpans func(*backuppb.KeySpan) []replication.Span
 	choice       historyChoice
+	// nowMs is the clock of the command. A later time in the log precedes a reset of the cluster time, and orders no head.
+	nowMs int64
 	// scratchDirectory is replaced, and removed afterwards.
 	scratchFS        vfs.FS
 	scratchDirectory string

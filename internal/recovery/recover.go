@@ -342,7 +342,7 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
 	request := historyRequest{
-		baseReader: source, bases: bases, listRowSpans: listRowSpans, choice: historyChoice{timeMs: c.HistoryMs},
+		baseReader: source, bases: bases, listRowSpans: listRowSpans, choice: historyChoice{timeMs: c.HistoryMs}, nowMs: time.Now().UnixMilli(),
 		scratchFS: vfs.NewMem(), scratchDirectory: scratchDirectoryName,
 	}
 	err = withHistory(ctx, request, func(h *history) error {
@@ -556,6 +556,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	fork := &ForkError{Store: job.store}
 	for nodeID, request := range requests {
 		request.HistoryMs = c.HistoryMs
+		request.NowMs = time.Now().UnixMilli()
 		request.Store = job.store
 		if job.store == backup.ControlStore {
 			request.ReplacementKey = c.ReplacementKey

@@ -236,7 +236,7 @@ func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases
 		return nil
 	}
 	request := historyRequest{
-		baseReader: source, bases: bases, listRowSpans: source.schema.ListRowSpans, choice: historyChoice{timeMs: r.request.HistoryMs},
+		baseReader: source, bases: bases, listRowSpans: source.schema.ListRowSpans, choice: historyChoice{timeMs: r.request.HistoryMs}, nowMs: r.request.NowMs,
 		scratchFS: r.config.FS, scratchDirectory: filepath.Join(r.config.Directory, scratchDirectoryName),
 		storageNodeIDs: r.listStorageNodeIDs(), clusterID: r.request.Template.ClusterId,
 	}

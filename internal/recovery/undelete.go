@@ -174,7 +174,7 @@ func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, foun
 	header := u.control.Map().Header
 	return withHistory(ctx, historyRequest{
 		baseReader: baseReader{transport: u.transport, schema: schema, inventory: found.inventory, forkVersion: header.ForkVersion},
-		bases:      bases, listRowSpans: listRowSpans, choice: choice,
+		bases:      bases, listRowSpans: listRowSpans, choice: choice, nowMs: time.Now().UnixMilli(),
 		scratchFS: u.request.ScratchFS, scratchDirectory: u.request.ScratchDirectory,
 		storageNodeIDs: u.listNodeIDs((*clusterpb.Roles).GetStorage), clusterID: header.ClusterId,
 	}, use)

@@ -813,6 +813,7 @@ type RestoreRequest struct {
 	ReplacementKey  *clusterpb.AccessKey      `protobuf:"bytes,50,opt,name=replacement_key,json=replacementKey,proto3" json:"replacement_key,omitempty"`               // See recovery.Client.
 	IsDryRun        bool                      `protobuf:"varint,51,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                              // For control, from cluster version 5: only the checks that can refuse the restoration run.
 	HistoryMs       int64                     `protobuf:"varint,52,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`                             // If not zero, it selects the last Head that had started by this cluster time.
+	NowMs           int64                     `protobuf:"varint,53,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`                                         // The clock of the command, so that all nodes discard the same times of the log as wrong.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -913,6 +914,13 @@ func (x *RestoreRequest) GetIsDryRun() bool {
 func (x *RestoreRequest) GetHistoryMs() int64 {
 	if x != nil {
 		return x.HistoryMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
 	}
 	return 0
 }
@@ -1387,7 +1395,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rlast_write_ms\x18\x04 \x01(\x03R\vlastWriteMs\x12)\n" +
 	"\x10lacks_checkpoint\x18\x05 \x01(\bR\x0flacksCheckpoint\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
-	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xea\x03\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\x81\x04\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -1401,7 +1409,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x183 \x01(\bR\bisDryRun\x12\x1d\n" +
 	"\n" +
-	"history_ms\x184 \x01(\x03R\thistoryMsJ\x04\b\x04\x10\x05\"\xc6\x03\n" +
+	"history_ms\x184 \x01(\x03R\thistoryMs\x12\x15\n" +
+	"\x06now_ms\x185 \x01(\x03R\x05nowMsJ\x04\b\x04\x10\x05\"\xc6\x03\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +

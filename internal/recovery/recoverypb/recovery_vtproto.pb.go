@@ -271,6 +271,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.ReplacementKey = m.ReplacementKey.CloneVT()
 	r.IsDryRun = m.IsDryRun
 	r.HistoryMs = m.HistoryMs
+	r.NowMs = m.NowMs
 	if rhs := m.Bases; rhs != nil {
 		tmpContainer := make([]*Base, len(rhs))
 		for k, v := range rhs {
@@ -904,6 +905,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if this.HistoryMs != that.HistoryMs {
+		return false
+	}
+	if this.NowMs != that.NowMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1931,6 +1935,13 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.HistoryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMs))
 		i--
@@ -2750,6 +2761,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.HistoryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryMs))
+	}
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5120,6 +5134,25 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
