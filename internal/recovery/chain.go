@@ -44,6 +44,20 @@ type chainSelection struct {
 type chainEnd struct {
 	keys   *backuppb.KeySpan
 	digest uint64
+	// gaps are those of the path.
+	gaps [][2]*backuppb.Position
+}
+
+// limitLink returns link.Last, or the start of a gap that it hides. Another history can have had the state before a
+// gap for longer, and every gap that a path crosses must be reported.
+func (e chainEnd) limitLink(link *backuppb.Link) *backuppb.Position {
+	last := link.Last
+	for _, gap := range e.gaps {
+		if !link.Previous.IsAfter(gap[0]) && last.IsAfter(gap[0]) {
+			last = gap[0]
+		}
+	}
+	return last
 }
 
 // chainState is what a history needs to follow digests.
@@ -209,7 +223,7 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 			survivorErr = fmt.Errorf("the keys %s: %w", FormatSpan(part.keys), ErrForkedSurvivor)
 			continue
 		}
-		end := chainEnd{keys: part.keys, digest: path.head.digest}
+		end := chainEnd{keys: part.keys, digest: path.head.digest, gaps: path.gaps}
 		if base.Checkpoint == nil && (len(selection.lastPositions) == 0 || !path.digests[base.Digest] && base.Position.IsAfter(path.head.position)) {
 			end.digest = base.Digest
 		}

@@ -71,6 +71,7 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 		reached.timeMs = 0
 	}
 	complete = reached
+	end := h.findChainEnd(keys)
 	for _, link := range links {
 		if link.Previous.IsAfter(reached.position) && !h.isContinuation(base, keys, reached.position, link.Previous) {
 			gaps = append(gaps, &backuppb.Gap{Span: keys, StartMs: reached.timeMs})
@@ -78,7 +79,7 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 		for index := len(gaps) - 1; index >= 0 && gaps[index].EndMs == 0 && link.CompleteMs != 0; index-- {
 			gaps[index].EndMs = link.CompleteMs
 		}
-		reached = logPoint{backuppb.SelectLater(reached.position, link.Last), max(reached.timeMs, link.CompleteMs)}
+		reached = logPoint{backuppb.SelectLater(reached.position, end.limitLink(link)), max(reached.timeMs, link.CompleteMs)}
 		if len(gaps) == 0 {
 			complete = reached
 		}
