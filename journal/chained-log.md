@@ -28,7 +28,7 @@ Reading the code for the second question showed a bug of 0.4.0: a follower store
 ## What the model found
 
 `TestGeneratedLogsRecoverOneHistory` generates writes, elections, series of 20 unlogged terms, splits, moves, restarts, checkpoints, snapshots, up to three restores, overflows and lost change sets. It runs the real reader
-without a choice and with each listed one, and compares the rows. It rejected eight versions, all of which had passed the earlier seeds:
+without a choice and with each listed one, and compares the rows. It rejected nine versions, all of which had passed the earlier seeds:
 
 | Seed | Error |
 | --- | --- |
@@ -38,8 +38,9 @@ without a choice and with each listed one, and compares the rows. It rejected ei
 | 13701 | A checkpoint of a shared state, written by the other history at a higher position, hid the changes after a gap. |
 | 28158, 54831 | A tree counted from the highest position at which its root state was seen, or from a link whose first batch began earlier, so a piece of the other history fitted before it, and was mixed in without a warning. |
 | 62715 | A link that ended with entries without changes covered a gap that the path had crossed, so there was no warning. The path now limits the links. |
+| 71796 | Between two gaps of one history, a new leader that logged older changes counted as a fork. Its election no longer dates those changes. |
 
-MODEL_RESULT The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery_fork_test.go` covers the first two.
+The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery_fork_test.go` covers the first two.
 
 ## What stays for one release
 

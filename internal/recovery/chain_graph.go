@@ -27,6 +27,8 @@ type chainRun struct {
 	marks []chainMark
 	// startMs and lastMs are the first and the last time at which it is known to have been served.
 	startMs, lastMs int64
+	// currentMs is the last time at which it is known to have had every change. A new leader can log older ones.
+	currentMs int64
 	// lastWriteMs is the time of its last change of a key, or zero.
 	lastWriteMs int64
 	// confirmedElectionMs is the time of its leader's election if it has every change that was committed before that.
@@ -89,11 +91,10 @@ func (g *chainGraph) findRoot(digest uint64) uint64 {
 type chainHead struct {
 	digest uint64
 	// position is the lowest tipPosition, because the positions after the last change differ between histories.
-	position        *backuppb.Position
-	startMs, lastMs int64
-	// confirmedElectionMs is the highest of the runs.
-	confirmedElectionMs int64
-	writerIDs           []uint64
+	position *backuppb.Position
+	// The times are the highest of the runs.
+	startMs, lastMs, currentMs, confirmedElectionMs int64
+	writerIDs                                       []uint64
 	// rootDigest and rootPosition are those of its tree.
 	rootDigest   uint64
 	rootPosition *backuppb.Position
@@ -101,7 +102,7 @@ type chainHead struct {
 
 // canPrecede reports whether one history can have h, then a gap, and then the tree of other.
 func (h *chainHead) canPrecede(other *chainHead) bool {
-	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) && h.startMs <= other.lastMs
+	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) && h.currentMs <= other.lastMs
 }
 
 // listHeads returns the last state of each history of runs, in the order of their starts. Those are the leaves, and
@@ -119,6 +120,7 @@ func (g *chainGraph) listHeads(runs []*chainRun) (heads []*chainHead) {
 		}
 		tip.startMs = max(tip.startMs, run.startMs)
 		tip.lastMs = max(tip.lastMs, run.lastMs)
+		tip.currentMs = max(tip.currentMs, run.currentMs)
 		tip.writerIDs = append(tip.writerIDs, run.writer.id)
 		tip.confirmedElectionMs = max(tip.confirmedElectionMs, run.confirmedElectionMs)
 		g.addAncestors(isInner, g.parents[run.tipDigest].digest)

@@ -392,7 +392,7 @@ func (m *chainModel) checkRecoveries(t *testing.T) (isForked bool, err error) {
 
 func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 	var restoredCount, forkedCount int
-	seeds := []uint64{2134, 6942, 13701, 28158, 54831, 62715} // Each has found a defect.
+	seeds := []uint64{2134, 6942, 13701, 28158, 54831, 62715, 71796} // Each has found a defect.
 	for offset := range uint64(*chainSeedCount) {
 		seeds = append(seeds, *firstChainSeed+offset)
 	}

@@ -112,6 +112,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 	linkMs := max(electionMs, completeMs, lastChangeMs)
 	run.startMs = selectEarlierMs(run.startMs, linkMs)
 	run.lastMs = max(run.lastMs, linkMs)
+	run.currentMs = max(run.currentMs, completeMs, lastChangeMs)
 	run.lastWriteMs = max(run.lastWriteMs, lastWriteMs)
 	if link.Leadership != nil && completeMs >= electionMs {
 		run.confirmedElectionMs = selectEarlierMs(run.confirmedElectionMs, electionMs)
@@ -131,7 +132,7 @@ func (t *runTable) addCheckpoint(manifest *backuppb.Manifest) {
 	t.runs = append(t.runs, &chainRun{
 		span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
 		rootPosition: manifest.Position, tipPosition: manifest.Position, lastPosition: manifest.Position,
-		startMs: startMs, lastMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
+		startMs: startMs, lastMs: startMs, currentMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
 	})
 }
 
