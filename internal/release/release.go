@@ -34,6 +34,7 @@ const Baseline = Release040
 
 // CommandChecksums adds the checksums that the commands of the index and of control carry from their senders.
 const CommandChecksums = Release050
+
 // ChainedLog adds the change digest to manifests. A recovery from such a checkpoint follows the digests of the log.
 const ChainedLog = Release050
 
