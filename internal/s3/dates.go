@@ -2,13 +2,14 @@ package s3
 
 import (
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tristore/tristore/internal/object"
 )
 
-// maxDateLead bounds how far Date follows a Last-Modified in the future. SDKs adjust their signing time by Date.
-const maxDateLead = time.Minute
+// maxDateOffset is how far a date can be from the cluster time and still count as the present.
+const maxDateOffset = time.Minute
 
 func formatHTTPDate(date time.Time) string { return date.UTC().Format(http.TimeFormat) }
 
@@ -22,14 +23,19 @@ func (r *request) closeSecond(version *object.Object) *object.Object {
 
 // setLastModified also sets Date. A Date after Last-Modified tells the client that no later version has that date
 // (RFC 9110, section 8.8.2.2), so the two are equal while the second is open.
+//
+// SDKs adjust their signing time by Date, unless the response has Age. So Date is never far ahead, and has Age if it is far behind.
 func (r *request) setLastModified(info *object.Info) {
 	modified := formatHTTPDate(info.Modified)
 	r.setHeader("Last-Modified", modified)
 	now := r.now()
 	switch lead := info.Modified.Sub(now); {
-	case lead > maxDateLead:
+	case lead > maxDateOffset:
 		r.setHeader("Date", formatHTTPDate(now))
 	case lead > 0 || !info.IsSecondClosed:
 		r.setHeader("Date", modified)
+		if age := -lead; age > maxDateOffset {
+			r.setHeader("Age", strconv.FormatInt(int64(age/time.Second), 10))
+		}
 	}
 }
