@@ -62,6 +62,9 @@ which a delayed commit could also satisfy. Each mutation now carries its time ep
 | The leader alone supplies the epoch | It cannot tell a gateway that missed a reset from one that learned of a step forward first. |
 | Lowering a floor that is less than a minute ahead | A floor that is ahead gives no wrong answer, and a needless reset should reopen no second. |
 
+On real processes whose time had been 400 days ahead, a cache then got 304 for an object that was overwritten after the reset, because it held a later date.
+An `If-Modified-Since` in the future is now ignored, unless it is the object's own date; a 200 is always a safe answer. `If-Unmodified-Since` cannot do the same, because clients send distant dates in it and expect success.
+
 ## Results
 
 On twelve real processes, a URL that was dated five minutes ahead expired while the clocks were four hours ahead, and all nodes restarted with the earlier clocks. Release 0.4.0 served it again.

@@ -39,3 +39,13 @@ func (r *request) setLastModified(info *object.Info) {
 		}
 	}
 }
+
+// getReadConditions returns the request's preconditions, without an If-Modified-Since in the future that is not the date of info.
+// A client can hold such a date from before a reset of the cluster time, and later writes of the key have earlier ones.
+func (r *request) getReadConditions(info *object.Info) preconditions {
+	conditions := r.conditions
+	if since, isValid := parseHTTPDate(conditions.ifModifiedSince); isValid && since.Unix() != info.Modified.Unix() && since.Sub(r.now()) > maxDateOffset {
+		conditions.ifModifiedSince = ""
+	}
+	return conditions
+}

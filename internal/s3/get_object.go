@@ -80,7 +80,7 @@ func (r *request) getConditionally(get func(context.Context, object.Address) (*o
 		return nil, false, r.describeAbsentVersion(err)
 	}
 	current = r.closeSecond(current)
-	status := r.conditions.evaluate(&current.Info)
+	status := r.getReadConditions(&current.Info).evaluate(&current.Info)
 	if status == http.StatusPreconditionFailed {
 		return nil, false, errPreconditionFailed
 	}

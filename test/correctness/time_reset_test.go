@@ -236,3 +236,26 @@ func TestConcurrentResetsKeepARightTime(t *testing.T) {
 		f.requireClusterTime(0, 2*time.Second)
 	})
 }
+
+func TestDateThatAResetUndidMatchesNoOverwrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.setClockOffset(largeClockOffset, f.ListNodes()...)
+		time.Sleep(3 * time.Second)
+		key := f.putObjects(0, "key", 1)[0]
+		f.setClockOffset(0, f.ListNodes()...)
+		f.resetTime()
+		modified := f.requireSuccess(http.MethodHead, key, "").header.Get("Last-Modified")
+		if actual := f.sendRequest(1, http.MethodGet, key, "", "If-Modified-Since", modified); actual.status != http.StatusNotModified {
+			t.Errorf("before the overwrite, If-Modified-Since %s gave %d, expected 304", modified, actual.status)
+		}
+		etag := f.requireSuccess(http.MethodPut, key, "new").header.Get("ETag")
+		if actual := f.sendRequest(1, http.MethodGet, key, "", "If-Modified-Since", modified); actual.body != "new" {
+			t.Errorf("after the overwrite, If-Modified-Since %s gave %d, expected the new object", modified, actual.status)
+		}
+		if actual := f.sendRequest(1, http.MethodGet, key, "", "If-Modified-Since", modified, "If-None-Match", etag); actual.status != http.StatusNotModified {
+			t.Errorf("If-None-Match with the new ETag gave %d, expected 304", actual.status)
+		}
+	})
+}
