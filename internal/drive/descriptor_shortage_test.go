@@ -18,8 +18,8 @@ func TestShortageOfDescriptorsAtAStartFailsNoDriveAndLosesNoFence(t *testing.T) 
 				_, err := f.Client.FenceExtent(f.Context(), f.shard, 1)
 				f.requireError(err, nil)
 				memory := f.node.Memory.Clone()
-				memory.InjectErrors(func(_ drivefs.Operation, name string) error {
-					if strings.HasPrefix(name, prefix) {
+				memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+					if operation == drivefs.OperationRead && strings.HasPrefix(name, prefix) {
 						return syscall.EMFILE
 					}
 					return nil

@@ -170,6 +170,9 @@ func TestPeerThatCannotHearStoreIsNoWitness(t *testing.T) {
 		c.Network.Heal()
 		c.Start(listNodesOfSites(0, 2)...)
 		c.requireNoLeader()
+		c.emptyDisks(listSiteNodes(1)...) // All voters then answer.
+		c.Start(listSiteNodes(1)...)
+		c.requireNoLeader()
 	})
 }
 
@@ -185,6 +188,8 @@ func TestRollbackIsRememberedWithoutItsWitness(t *testing.T) {
 		c.Crash(1, 3)
 		c.Start(restored...)
 		c.requireNoLeader()
+		_, err := c.Host(1).AttestStore()
+		requireErrorIs(t, err, replication.ErrRolledBack)
 	})
 }
 
@@ -224,6 +229,8 @@ func TestCopyOfIdleStoreIsContradicted(t *testing.T) {
 		c.crashAndRestore(copies)
 		c.Start(listNodesOfSites(0, 2)...)
 		c.requireNoLeader()
+		_, err := c.Host(1).AttestStore()
+		requireErrorIs(t, err, replication.ErrRolledBack)
 	})
 }
 
@@ -389,19 +396,22 @@ func TestProvedWitnessProvesStoreOfItsSite(t *testing.T) {
 // Node 1 has caught up after the restore of its site, but still has the old counters of nodes 4 and 7.
 func TestRefilledStoreDoesNotProveStoresRestoredWithIt(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(listSiteNodes(2)...)
 		time.Sleep(evidenceDelay)
 		copies := c.copyDisks(listSiteNodes(0)...)
 		c.put("key", "committed")
 		time.Sleep(evidenceDelay)
-		c.Crash(1, 4, 7, 9)
+		c.Crash(1, 4, 7)
+		c.Start(3, 6)
+		c.attestStores(3, 6)
 		for nodeID, disk := range copies {
 			c.ReplaceDisk(nodeID, disk)
 		}
 		c.Start(1)
 		c.requireConvergence(rootGroupID)
 		time.Sleep(evidenceDelay)
-		c.Crash(listNodesOfSites(1, 2)...)
-		c.Start(4, 7)
+		c.emptyDisks(listSiteNodes(1)...)
+		c.Start(c.ListNodeIDs()...)
 		time.Sleep(evidenceDelay)
 		requireEqual(t, "a restored store is proved", c.Host(4).IsStoreProved() || c.Host(7).IsStoreProved(), false)
 	})

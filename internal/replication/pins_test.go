@@ -38,7 +38,7 @@ func TestTwoVotersRestartTogetherWhileASiteIsDown(t *testing.T) {
 
 // A restarted witness may have been restored too, and further restarts of the store do not make it a running one.
 func TestRestartedWitnessIsNotPinnedByAnUnprovedStore(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.Crash(listSiteNodes(2)...)
 		time.Sleep(evidenceDelay)
 		c.Crash(listSiteNodes(0)...)
@@ -47,6 +47,7 @@ func TestRestartedWitnessIsNotPinnedByAnUnprovedStore(t *testing.T) {
 		c.Crash(1, 4)
 		c.Start(1, 4)
 		c.requireNoLeader()
+		requireEqual(t, "the store is proved", c.Host(1).IsStoreProved(), false)
 	})
 }
 
