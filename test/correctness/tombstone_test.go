@@ -69,7 +69,10 @@ func TestRecoveryOfAFullClusterLeavesNoDanglingKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, kept, deleted, extentID := deleteWithFailedLog(t)
 		f.freeExtentsOfFullCluster(extentID)
-		time.Sleep(3 * time.Minute) // Three sweeps keep the tombstones.
+		time.Sleep(3 * time.Minute)
+		if count := f.countTombstones(extentID); count != 12 {
+			t.Errorf("%d drives have a tombstone after three sweeps, expected 12", count)
+		}
 		f.requireReportedKeys(f.crashAndRecover(), deleted, nil)
 		f.requireKeys(0, kept, deleted)
 		if audit, err := callAdmin(f, 0, adminapi.Audit, adminapi.Empty{}); err != nil || audit.DanglingCount > 0 {
