@@ -217,6 +217,7 @@ func TestUpgradeRequestsCheckpointsWithDigests(t *testing.T) {
 		}
 		_, err := f.recoverMetadata()
 		requireNoError(t, err)
+		time.Sleep(2 * maxLostWrites) // The voters store that no checkpoint is due.
 		version = release.ChainedLog
 		f.Kill(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
