@@ -40,7 +40,10 @@ without a choice and with each listed one, and compares the rows. It rejected ni
 | 62715 | A link that ended with entries without changes covered a gap that the path had crossed, so there was no warning. The path now limits the links. |
 | 71796 | Between two gaps of one history, a new leader that logged older changes counted as a fork. Its election no longer dates those changes. |
 
-The last version passes 120,000 logs. Of the 75,526 with a restore, 53,549 need a choice, and the others give the served history without one.
+The model missed a tenth defect, which simulation seed 12 showed after many moves. A snapshot can bring batches ahead of its rows, so the next batch of the same link repeats entries. A digest then became its own parent,
+and `recover` refused a log with one history. With such batches, the model fails at its seed 32 with the same message, and passes 3,000 logs after the fix.
+
+The version before that fix passes 120,000 logs without such batches. Of the 75,526 with a restore, 53,549 need a choice, and the others give the served history without one.
 `-chain-seeds` and `-first-chain-seed` select the logs. The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery_fork_test.go` covers the first two.
 
 On 21 real processes, all index stores were restored from copies and served. `recover` listed both histories, and every key had the expected bytes after selecting the first one, and after selecting the last one

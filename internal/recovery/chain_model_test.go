@@ -144,6 +144,13 @@ func (m *chainModel) logChanges(r *chainedRange, lag int) {
 		change := agreed[index]
 		if batch == nil || batch.Position.IsAfter(link.Previous) && (batch.Position.Generation != change.position.Generation || m.random.IntN(3) == 0) {
 			batch = &backuppb.ChangeBatch{Span: makeModelSpan(0, modelKeyCount), TimeMs: int64(change.id), PreviousDigest: change.previousDigest}
+			if len(set.Batches) > 0 && agreed[index-1].position.Generation == change.position.Generation && change.id%3 == 0 {
+				// A snapshot has brought the preceding batch ahead of its rows, so this one repeats an entry.
+				repeated := agreed[index-1]
+				batch.PreviousDigest = repeated.previousDigest
+				batch.Changes = appendRows(nil, makeChainedRows(repeated))
+				batch.Entries = []*backuppb.ChainedEntry{{Index: repeated.position.Index, Digest: repeated.id, ChangeCount: 2}}
+			}
 			set.Batches = append(set.Batches, batch)
 		}
 		batch.Changes = appendRows(batch.Changes, makeChainedRows(change))

@@ -84,6 +84,10 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 			rootDigest = batch.PreviousDigest
 		}
 		for _, entry := range batch.Entries {
+			// A snapshot can bring batches ahead of its rows, and the next batch then repeats their entries.
+			if index > 0 && !getEntryPosition(batch, entry).IsAfter(link.batches[index-1].Position) {
+				continue
+			}
 			entries = binary.BigEndian.AppendUint64(appendPosition(entries, getEntryPosition(batch, entry)), entry.Digest)
 			tipDigest = entry.Digest
 		}
