@@ -41,6 +41,7 @@ The flag proves nothing. `reclaimSpace` lists the five conditions of a deletion,
 
 - The ordinary deletion checks only the block trailers of the successor. An early one also checks each unit against its header, because no periodic scrub need have seen that file.
 - A quarantine also waits for a late change log. Without that, a recovery of control could return the slot to the drive that has deleted it, so the early deletion waits too.
+  At first it did not in a full cluster, where control reported no lag so that the collector could free space. A model found that in the code; control now always reports it.
 
 The credit is needed for correctness, not only for speed. If an added machine dies soon after rebalancing, the former files are those of its own slots. They have no successor and cannot be reclaimed, but the rebuild can use them.
 

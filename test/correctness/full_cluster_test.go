@@ -70,6 +70,21 @@ func TestFullClusterWhoseLogHasExhaustedTheReserveFreesSpace(t *testing.T) {
 	})
 }
 
+// A reclamation leaves no tombstone, so it waits for the log even if the deletion of an extent cannot.
+func TestFullClusterReportsItsLateLogToReclamations(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, extentID := deleteWithFailedLog(t)
+		f.fillDrives(drive.ClassRepack, -1<<20)
+		const outageDuration = 40 * time.Second
+		time.Sleep(outageDuration)
+		state, err := f.Node(0).Control.ReadDeletionState(t.Context(), cluster.ExtentGroupID(extentID), nil)
+		if err != nil || state.RecoveryPointAge < outageDuration {
+			t.Errorf("RecoveryPointAge is %v with error %v, expected at least %v", state.RecoveryPointAge, err, outageDuration)
+		}
+	})
+}
+
 func TestFullClusterWithAReserveWaitsForItsLog(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

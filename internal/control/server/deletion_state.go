@@ -55,8 +55,8 @@ func (l *leader) addRecoveryLag(response *controlpb.DeletionState) {
 	if lag := l.liveness.findRecoveryLag(); lag > cluster.MaxRecoveryPointAge {
 		ageMs := (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
 		response.UnarchivedSinceMs = max(1, l.timeSource.Now().UnixMilli()-ageMs)
+		response.RecoveryPointAgeMs = ageMs // A reclamation always waits, because it frees no space for the log.
 		if !l.isOutOfSpace() {
-			response.RecoveryPointAgeMs = ageMs
 			response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, ageMs)
 		}
 	}
