@@ -38,7 +38,10 @@ and if its map has the generation of the task. The record saves work and decides
 Control ignores damage hints for a salvaged slot. Otherwise the rebuild of each slot, which reads the lost stripe in all others, would restart theirs.
 
 Moves copy these extents like any other, with the valid blocks of the lost units, and the slot stays missing on its new drive.
-That deleted the separate predicate of moves, and the maintainer's own memory of salvaged slots.
+
+The first version of the fix also deleted the exemption of those extents from moves, and the maintainer's own memory of salvaged slots. A model that tested a held cluster version 5,
+where no row records a salvage, found three regressions against 0.4.0: a drain waited for the end of the quarantine, each further slot waited for a retry delay of up to 2 minutes,
+and the blocked rebuild of a sealed extent began a move that could never end. The scheduler therefore keeps the exemption at that version, and the maintainer its memory.
 
 ## Test
 
@@ -50,4 +53,4 @@ with a scrub after each round. 0.4.0 repaired none, and `undelete` failed. With 
 
 Each scrub reads a salvaged shard once more, and `REPAIR_PENDING` appears meanwhile. A corrupt block that a read finds in such a shard waits for the next scrub.
 The drive that a salvaged slot has left keeps that extent's file, and compares it with its successor at every sweep, until the extent is deleted.
-At cluster version 5, a move waits for a quarantined extent with a lost stripe, and the slots of such extents are rebuilt with the usual retry delay.
+At cluster version 5, the missing slots of a quarantined extent with a lost stripe keep `REPAIR_PENDING` raised.

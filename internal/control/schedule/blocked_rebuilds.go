@@ -36,8 +36,11 @@ func (o *Observation) isRebuildMove(group *clusterpb.Group) bool {
 // countMissingBytes returns the bytes that repair has yet to write by slot, or nil if there are none.
 func (o *Observation) countMissingBytes(group *clusterpb.Group) (missingBytes []int64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if !cluster.IsRebuiltByRepair(class) {
+		if !o.isAwaitedByMoves(class) {
 			continue
+		}
+		if !o.canCompleteCopy(class) { // A move would never end.
+			return nil
 		}
 		for slot := range class.UnrepairedSlots().All() {
 			if missingBytes == nil {

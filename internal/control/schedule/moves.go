@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -97,11 +98,22 @@ func (o *Observation) listLimitedMoves() []*clusterpb.Group {
 // countUncopiedBlocks returns the blocks that the move of group has yet to copy.
 func (o *Observation) countUncopiedBlocks(group *clusterpb.Group) (blockCount uint64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if cluster.IsRebuiltByRepair(class) && class.CopiedMoveId != group.Move.Id {
+		if o.isAwaitedByMoves(class) && class.CopiedMoveId != group.Move.Id {
 			blockCount += class.BlockCount
 		}
 	}
 	return blockCount
+}
+
+// canCompleteCopy reports whether the copies of the extents of class can be recorded, which needs no lost stripe or a salvage.
+func (o *Observation) canCompleteCopy(class *clusterpb.ExtentClass) bool {
+	return !class.Unrecoverable || o.Map.Supports(release.SalvagedShards)
+}
+
+// isAwaitedByMoves reports whether a move ends only after it has copied the extents of class. A quarantined
+// extent whose copy cannot end must not block a drain, so repair rebuilds its slot after the move.
+func (o *Observation) isAwaitedByMoves(class *clusterpb.ExtentClass) bool {
+	return cluster.IsSealedData(class) || cluster.IsRebuiltByRepair(class) && o.canCompleteCopy(class)
 }
 
 // isMoveOptional reports whether the move of group only balances the drives.

@@ -52,12 +52,29 @@ type failure struct {
 	state clusterpb.Extent_State
 	// isSecondPass means that the next task repeats a slot after errDamageReported, which did not raise count.
 	isSecondPass bool
+	// salvagedSlots lack only the stripes that are undecodable with online, in that generation of the group. They are those
+	// that the row cannot record, as before release.SalvagedShards.
+	salvagedSlots erasure.SlotSet
+	generation    uint64
 }
 
-// addAttempt returns f after a further failed task.
-func (f failure) addAttempt(failed *task) failure {
-	retryTime := time.Now().Add(min(time.Second<<min(f.count, 10), maxRetryDelay))
-	return failure{count: f.count + 1, retryTime: retryTime, online: failed.online, state: failed.row.GetState()}
+// addAttempt returns f after a further failed task. A lost stripe fails the rebuild of every slot, so it causes
+// no delay until all missing slots have the extent's other stripes.
+func (f failure) addAttempt(failed *task, err error) failure {
+	next := failure{count: f.count + 1, online: failed.online, state: failed.row.GetState(), generation: failed.group.GetGeneration()}
+	if next.generation == f.generation && next.online == f.online {
+		next.salvagedSlots = f.salvagedSlots
+	}
+	if errors.Is(err, errLostStripe) {
+		if !failed.isCopy {
+			next.salvagedSlots = next.salvagedSlots.With(failed.slot)
+		}
+		if !findRebuildableSlots(failed.row, failed.online).Subtract(next.salvagedSlots).IsEmpty() {
+			return next
+		}
+	}
+	next.retryTime = time.Now().Add(min(time.Second<<min(f.count, 10), maxRetryDelay))
+	return next
 }
 
 type taskResult struct {
@@ -142,7 +159,8 @@ func (d *dispatcher) planQueue() {
 		if _, isRunning := d.running[extentID]; next == nil || isRunning {
 			continue
 		}
-		if !now.Before(failed.retryTime) || next.online != failed.online {
+		// Before release.SalvagedShards, a move can end without the copy of an unrecoverable extent, so each change of the slots ends its delay.
+		if !now.Before(failed.retryTime) || next.online != failed.online || row.Unrecoverable && next.group.Generation != failed.generation {
 			d.queue = append(d.queue, next)
 		}
 	}
@@ -189,7 +207,7 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 		return
 	}
 	if result.err != nil {
-		d.failures[extentID] = d.failures[extentID].addAttempt(finished)
+		d.failures[extentID] = d.failures[extentID].addAttempt(finished, result.err)
 		if errors.Is(result.err, errDamageReported) {
 			return
 		}

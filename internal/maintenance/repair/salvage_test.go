@@ -3,12 +3,14 @@ package repair
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -84,17 +86,45 @@ func TestMoveCopiesTheValidBlocksOfALostStripeAndEnds(t *testing.T) {
 	})
 }
 
+func (f *fixture) disableSalvages() {
+	header := f.Source.Map().Header.CloneVT()
+	header.ClusterVersion = uint32(release.SalvagedShards - 1)
+	f.Source.Update(&clusterpb.MapUpdate{Header: header})
+}
+
 func TestNoSlotIsSalvagedBeforeItsClusterVersion(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
-		header := f.Source.Map().Header.CloneVT()
-		header.ClusterVersion = uint32(release.SalvagedShards - 1)
-		f.Source.Update(&clusterpb.MapUpdate{Header: header})
+		f.disableSalvages()
 		stored := f.writeExtent(1, true, 50_000, 50_000)
 		f.loseStripe(stored, 0)
 		f.replaceSlots(1, 0)
 		time.Sleep(time.Minute)
 		if row := f.getRow(stored); !row.Unrecoverable || len(row.SalvagedShards) > 0 {
 			f.Errorf("the row is {%v}, expected an unrecoverable one without salvaged shards", row)
+		}
+	})
+}
+
+func TestLostStripeDelaysNoFurtherSlotBeforeTheClusterVersionOfSalvages(t *testing.T) {
+	runWithCluster(t, 24, 1, func(f *fixture) {
+		f.disableSalvages()
+		stored := f.writeExtent(1, true, 50_000, 50_000)
+		f.loseStripe(stored, 1)
+		slots := slices.Collect(erasure.AllSlots(24).InSite(2).All())
+		f.replaceSlots(1, slots...)
+		time.Sleep(5 * pollInterval)
+		for _, slot := range slots {
+			if !bytes.Equal(f.readShard(f.FindNode(stored.Id, slot), stored, slot), stored.shards[slot][:stored.stripes[1].StripeBlock*drive.BlockSize]) {
+				f.Errorf("slot %d lacks the decodable stripe", slot)
+			}
+		}
+		time.Sleep(2 * maxRetryDelay) // The reads have marked further slots.
+		var retryCount atomic.Int32
+		hook := fault.Hook(func(fault.Point) { retryCount.Add(1) })
+		f.hook.Store(&hook)
+		time.Sleep(maxRetryDelay)
+		if actual := retryCount.Load(); actual > 1 {
+			f.Errorf("the lost stripe was retried %d times in %v, expected at most once", actual, maxRetryDelay)
 		}
 	})
 }

@@ -26,6 +26,9 @@ const (
 // errDamageReported ends a task whose slot needs another pass. Any read of a block that is not yet rebuilt causes it.
 var errDamageReported = errors.New("damage was reported during the rebuild")
 
+// errLostStripe reports a rebuild that has written every decodable unit of an extent with a lost stripe, and is not recorded as salvaged.
+var errLostStripe = errors.New("the extent has a lost stripe")
+
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
@@ -164,6 +167,8 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 		return t.row, fmt.Errorf("record result: %w", err)
 	case isSalvaged:
 		s.config.Logger.Warn("shard was rebuilt without its undecodable stripes", "extent_id", row.Id, "slot", t.slot, "block_count", response.LostBlockCount)
+	case !isComplete && response.HasLostStripe:
+		return row, fmt.Errorf("%w: %w: %d blocks", errLostStripe, erasure.ErrTooFewShards, response.UndecodableBlockCount)
 	case !isComplete:
 		return row, fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 	case !t.isCopy && cluster.FindSlotsReportedAfter(row, t.row.Revision).Contains(t.slot):
