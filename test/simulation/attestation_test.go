@@ -164,3 +164,36 @@ func TestRecoveryOfControlWaitsForAttestationOfIndex(t *testing.T) {
 		s.readBack(history.Options{RequireReadBack: true})
 	})
 }
+
+// A store that restarts before it has a replica may be an old copy, and two sites do not prove it.
+func TestRecoveryWithoutASiteWaitsForAttestationOfARestartedVoter(t *testing.T) {
+	t.Parallel()
+	runWithWatchdog(t, func(t *testing.T) {
+		s := newSimulation(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		s.plan = &schedule{cluster: s.cluster}
+		s.putObject(0)
+		time.Sleep(cluster.MaxRecoveryPointAge)
+		currentStores, stopped := s.findCurrentStores(), s.cluster.ListSite(2)
+		s.loseIndexDisks(s.plan.listOtherNodes(stopped), stopped)
+		const restarted = 7
+		ctx, cancel := context.WithCancel(t.Context())
+		var firstAttempt sync.WaitGroup
+		client := s.cluster.NewRecoveryClient()
+		defer client.Close()
+		firstAttempt.Go(func() { _, _ = client.Recover(ctx) }) // It opens the stores, and is then interrupted.
+		for s.cluster.Node(restarted).ControlServer() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+		firstAttempt.Wait()
+		s.restartedDuringRecovery = []int{restarted}
+		s.cluster.Crash(restarted)
+		s.cluster.Start(restarted)
+		if s.recoverMetadata(2*attestationDelay) == nil {
+			t.Fatal("the recovery ended without an attestation, expected that it waits")
+		}
+		requireNoError(t, s.recoverAndAttest(currentStores))
+		s.cluster.Start(stopped...)
+		s.readBack(history.Options{RequireReadBack: true})
+	})
+}
