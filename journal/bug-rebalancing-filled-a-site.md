@@ -48,6 +48,8 @@ The credit is needed for correctness, not only for speed. If an added machine di
 The headroom and its two constants are gone. A move of the rebalancer takes at most half of the free space, so that clients keep some until the quarantine ends.
 At first that included the reserve, and rebalancing then took drives of 32 MiB to 98%, where they refuse clients. Excluding it did not end that. The likely cause is that a slot of 2.4 MB is copied between two heartbeats, so
 control plans the next move with the old usage: at 300 kB/s, no drive passed 92% in one run. On real drives the error is the writes of a few seconds, which the reserve covers.
+In four more runs without a rate limit, the fullest drive reached 94 to 98%, and one run raised `DRIVE_FULL`. With 0.4.0, the returned drives reached 83% in two runs.
+No run refused any of 12 PUTs while another site was paused.
 
 ## Test
 

@@ -50,8 +50,10 @@ func TestRebalancingLeavesSpaceForARebuild(t *testing.T) {
 				moveCount++
 				m.writeSlot(group.Id, group.Move.DestinationDriveId)
 				slotBytes := cluster.CountSlotBlocks(m.Summaries[group.Id]) * drive.BlockSize
-				if availableBytes := m.findReport(group.Move.DestinationDriveId).AvailableBytes; availableBytes < slotBytes/2 {
-					t.Errorf("a move of %d bytes has left %d bytes for clients, expected at least half as many", slotBytes, availableBytes)
+				report := m.findReport(group.Move.DestinationDriveId)
+				clientBytes := int64(report.AvailableBytes) - drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassClient)
+				if clientBytes < int64(slotBytes) {
+					t.Errorf("a move of %d bytes has left %d bytes for clients, expected at least as many", slotBytes, clientBytes)
 				}
 				m.Summaries[group.Id].Classes[0].CopiedMoveId = group.Move.Id
 			}
