@@ -37,6 +37,8 @@ An error forward used to heal at the next vote, and is now permanent. Three path
 
 - **The leader's monotonic clock jumps,** as after a faulty migration of a virtual machine. One machine would have stopped all signatures. A leader that measures a minute without any heartbeat
   now discards its time, ignores the queued heartbeats, and starts again from the nodes.
+  A later test showed the same for a follower that leads before its next heartbeat: a jump of an hour moved the whole cluster in three of three runs. A new leader now ignores
+  its node's time if that is over three minutes beyond the record, as a restarted one has none. The node's wall clock would be no witness, because it usually jumps too.
 - **A node misses a reset,** and then leads or supplies the running time. Hence the epoch. Such a node also still reports the correction of its wall clock as a step, and the vote without steps
   would have restored the wrong time, so its steps are dropped too.
 - **Two sites disagree, and both are behind.** The time is then unknown, and gateways checked URLs against the later site. The record is now among those times.

@@ -210,3 +210,23 @@ func TestSimultaneousRestartOfTwoSitesWithWrongClocksDoesNotMoveClusterTime(t *t
 		f.requireClusterTime(0, time.Second)
 	})
 }
+
+// The monotonic clock of a control follower jumps, and it leads before a heartbeat has corrected its time.
+func TestNewLeaderWhoseMonotonicClockHasJumpedDoesNotMoveClusterTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		time.Sleep(5 * time.Second)
+		leaderIndex, _ := f.findLeader(node.ControlStoreDirectory)
+		followerIndex := (leaderIndex + 1) % cluster.SiteCount
+		f.Node(leaderIndex).OfferLeaderships(f.ListNodeIDs(followerIndex)[0])
+		for end := time.Now().Add(200 * time.Millisecond); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			f.Node(followerIndex).Control.Clock().SetTime(time.Now().Add(time.Hour).UnixNano(), 0)
+		}
+		time.Sleep(10 * time.Second)
+		if actualIndex, _ := f.findLeader(node.ControlStoreDirectory); actualIndex != followerIndex {
+			t.Fatalf("node %d leads control, expected node %d", actualIndex, followerIndex)
+		}
+		f.requireClusterTime(0, 3*time.Second)
+	})
+}

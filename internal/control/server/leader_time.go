@@ -23,6 +23,8 @@ const (
 	slewDivisor = 10
 	// maxLeaderPause is how long the leader's monotonic clock may advance without any heartbeat before it is suspect.
 	maxLeaderPause = time.Minute
+	// maxNodeTimeLead is how far the time of a new leader's node may be beyond the record, which can be as old as the clock history.
+	maxNodeTimeLead = control.MaxClockDifference + clusterpb.MaxUnrecordedTime
 	// queuedHeartbeatTimeout is how long the heartbeats that were sent during such a pause take to arrive.
 	queuedHeartbeatTimeout = 2 * time.Second
 )
@@ -114,12 +116,15 @@ func (s *clockSample) setStartOffset(referenceNs int64) {
 }
 
 // newTimeSource starts from nodeClock if that is in timeEpoch, and from no time before recordedNs.
+// Far beyond the record, the node's monotonic clock may have jumped. No vote would undo that, so the time starts unknown.
 func newTimeSource(nodeClock *control.Clock, timeEpoch uint64, recordedNs int64) *timeSource {
 	source := &timeSource{
 		Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}, steps: newStepDetector(),
 		recordedNs: recordedNs, recordedAt: time.Now(), activeAt: time.Now(), resetToken: make(chan struct{}, 1),
 	}
-	if nowNs, nodeEpoch := nodeClock.ReadWithEpoch(); nowNs != 0 && nodeEpoch == timeEpoch {
+	nowNs, nodeEpoch := nodeClock.ReadWithEpoch()
+	isSuspect := recordedNs != 0 && time.Duration(nowNs-recordedNs) > maxNodeTimeLead
+	if nowNs != 0 && nodeEpoch == timeEpoch && !isSuspect {
 		source.SetTime(max(nowNs, recordedNs), timeEpoch)
 	}
 	return source
