@@ -163,8 +163,7 @@ func (m *versionModel) expectNoRows(name string) {
 
 // The rows of the previous cluster version lack the time at which they became noncurrent.
 func TestPageReportsTheSuccessorThatExistsInItsSnapshot(t *testing.T) {
-	runFixture(t, indextest.Options{}, func(f *fixture) {
-		f.Source.ModifyHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Baseline) })
+	runAtBothVersions(t, buildDefaultOptions, func(f *fixture) {
 		f.configureBucket(1, versioningEnabled)
 		for id := uint64(1); id <= 4; id++ {
 			_, err := f.client.Put(f.ctx, makeKey("m"), epoch, &indexpb.Object{VersionId: id, ModifiedMs: int64(id) * 1000}, index.Conditions{})
@@ -173,9 +172,13 @@ func TestPageReportsTheSuccessorThatExistsInItsSnapshot(t *testing.T) {
 		query := index.VersionQuery{ListQuery: index.ListQuery{BucketID: bucketID, After: "m", Limit: 10}}
 		query.AfterVersionNumber = &f.listKeyVersions("m")[2].Object.VersionNumber
 		for successorID := uint64(2); successorID <= 4; successorID++ {
+			expectedSecond := int64(successorID)
+			if f.Source.Map().Supports(release.FinalTimes) {
+				expectedSecond = 2
+			}
 			page, _, err := f.client.ListVersions(f.ctx, query)
-			if len(page) != 1 || page[0].IsLatest || page[0].NoncurrentSinceMs != int64(successorID)*1000 {
-				t.Fatalf("the page is %v with error %v, expected one version that is noncurrent since second %d", page, err, successorID)
+			if len(page) != 1 || page[0].IsLatest || page[0].NoncurrentSinceMs != expectedSecond*1000 {
+				f.t.Fatalf("the page is %v with error %v, expected one version that is noncurrent since second %d", page, err, expectedSecond)
 			}
 			f.deleteVersion("m", successorID)
 		}
