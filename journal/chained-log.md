@@ -49,6 +49,22 @@ The version before that fix passes 120,000 logs without such batches. Of the 75,
 On 21 real processes, all index stores were restored from copies and served. `recover` listed both histories, and every key had the expected bytes after selecting the first one, and after selecting the last one
 in a cluster that was upgraded from 0.4.0. A fork that 0.4.0 had written was recovered by the legacy rules. The index nodes needed to have no data drives, which otherwise witness the restore.
 
+## A clock that is behind the log
+
+The first version replaced each time that was over a minute after the clock of the command by zero, because a reset of the cluster time leaves such times in the log. So does a command whose clock is behind, or a cluster time that is still ahead.
+A leader that was elected in that interval then seemed to have ended before its predecessor was elected, which is the sign of a rollback. `recover` listed two histories although there was one, and offered the older state as `latest`.
+
+On nine real processes whose time was five minutes ahead, with one change of leader, `--history latest` lost all ten PUTs of that leader and exited with 0: the time of their write was zero too, which suppressed the warning. Release 0.4.0 recovered them.
+
+| Option | Result |
+| --- | --- |
+| Compare with the cluster time | Control may be lost, and its recovery can set the time minutes back. |
+| Discard no time | A reset would then look like a rollback. |
+| A future time never proves that a run has ended, or that another has followed it | Chosen. A rollback without later changes is then not listed, and the recovery keeps every write. |
+
+A head with only future times is named by them, and `latest` selects none, because the order is unknown. `TestClockOfTheCommandCausesNoFork` runs the model with every position of that clock.
+One case still adds a head: two elections around a reset, a log that ends before the undone time, and a recovery after that time. Selecting the older state then warns of the discarded writes.
+
 ## What stays for one release
 
 `internal/recovery/legacy_*.go` reads the log after checkpoints without digests, and leaders still list their terms for it. The upgrade requests checkpoints, but `undelete` needs the old ones for a quarantine period.

@@ -344,13 +344,13 @@ func (p *basePart) isSurvivorOnPath(path *chainPath) bool {
 
 // selectEntries returns the entries of the runs of p that are on path, and whether those are all.
 func (p *basePart) selectEntries(path *chainPath) (selection chainSelection, isWhole bool) {
-	selection = chainSelection{lastPositions: map[chainWriter]*backuppb.Position{}, lastMs: path.head.lastMs}
+	selection = chainSelection{lastPositions: map[chainWriter]*backuppb.Position{}, lastMs: path.head.lastRawMs}
 	isWhole = true
 	for _, run := range p.runs {
 		if run.isCheckpoint {
 			continue
 		}
-		isWhole = isWhole && path.digests[run.tipDigest] && (run.lastMs <= path.head.lastMs || run.confirmedElectionMs == 0)
+		isWhole = isWhole && path.digests[run.tipDigest] && (run.lastMs <= path.head.lastRawMs || run.confirmedElectionMs == 0)
 		for _, mark := range run.marks {
 			if path.digests[mark.digest] {
 				selection.lastPositions[run.writer] = backuppb.SelectLater(selection.lastPositions[run.writer], mark.lastPosition)

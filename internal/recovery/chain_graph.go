@@ -25,8 +25,11 @@ type chainRun struct {
 	lastPosition *backuppb.Position
 	// marks has, in order, its states that are the root or the tip of any run, or a base.
 	marks []chainMark
-	// startMs and lastMs are the first and the last time at which it is known to have been served.
+	// startMs and lastMs are the first and the last time at which it is known to have been served. They omit future times.
 	startMs, lastMs int64
+	// lastRawMs is lastMs with the future times. Such a time precedes a reset of the cluster time, or the clock of the command
+	// is behind. The run can therefore be earlier or later than any other, so no time proves that it has ended before one.
+	lastRawMs int64
 	// currentMs is the last time at which it is known to have had every change. A new leader can log older ones.
 	currentMs int64
 	// lastWriteMs is the time of its last change of a key, or zero.
@@ -93,8 +96,10 @@ type chainHead struct {
 	// position is the lowest tipPosition, because the positions after the last change differ between histories.
 	position *backuppb.Position
 	// The times are the highest of the runs.
-	startMs, lastMs, currentMs, confirmedElectionMs int64
-	writerIDs                                       []uint64
+	startMs, lastMs, lastRawMs, currentMs, confirmedElectionMs int64
+	// hasFutureStart reports that a run has only future times, the last of which counts as its startMs.
+	hasFutureStart bool
+	writerIDs      []uint64
 	// rootDigest and rootPosition are those of its tree.
 	rootDigest   uint64
 	rootPosition *backuppb.Position
@@ -102,7 +107,7 @@ type chainHead struct {
 
 // canPrecede reports whether one history can have h, then a gap, and then the tree of other.
 func (h *chainHead) canPrecede(other *chainHead) bool {
-	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) && h.currentMs <= other.lastMs
+	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) && h.currentMs <= other.lastRawMs
 }
 
 // listHeads returns the last state of each history of runs, in the order of their starts. Those are the leaves, and
@@ -118,14 +123,16 @@ func (g *chainGraph) listHeads(runs []*chainRun) (heads []*chainHead) {
 		if tip.position.IsAfter(run.tipPosition) {
 			tip.position = run.tipPosition
 		}
-		tip.startMs = max(tip.startMs, run.startMs)
+		tip.startMs = max(tip.startMs, cmp.Or(run.startMs, run.lastRawMs))
+		tip.hasFutureStart = tip.hasFutureStart || run.startMs == 0 && run.lastRawMs != 0
+		tip.lastRawMs = max(tip.lastRawMs, run.lastRawMs)
 		tip.lastMs = max(tip.lastMs, run.lastMs)
 		tip.currentMs = max(tip.currentMs, run.currentMs)
 		tip.writerIDs = append(tip.writerIDs, run.writer.id)
 		tip.confirmedElectionMs = max(tip.confirmedElectionMs, run.confirmedElectionMs)
 		g.addAncestors(isInner, g.parents[run.tipDigest].digest)
 	}
-	lastLeafTimes := map[uint64]int64{} // By digest, the highest lastMs of the leaves that follow it.
+	lastLeafTimes := map[uint64]int64{} // By digest, the highest lastRawMs of the leaves that follow it.
 	for digest, leaf := range tips {
 		if isInner[digest] {
 			continue
@@ -133,7 +140,7 @@ func (g *chainGraph) listHeads(runs []*chainRun) (heads []*chainHead) {
 		ancestors := map[uint64]bool{}
 		g.addAncestors(ancestors, digest)
 		for ancestor := range ancestors {
-			lastLeafTimes[ancestor] = max(lastLeafTimes[ancestor], leaf.lastMs)
+			lastLeafTimes[ancestor] = max(lastLeafTimes[ancestor], leaf.lastRawMs)
 		}
 	}
 	for digest, tip := range tips {
@@ -242,6 +249,9 @@ type historyChoice struct {
 
 // selectHead returns one of heads, which are in the order of their starts, or nil.
 func (c historyChoice) selectHead(heads []*chainHead) *chainHead {
+	if c.timeMs == LatestHistoryMs && slices.ContainsFunc(heads, func(head *chainHead) bool { return head.hasFutureStart }) {
+		return nil
+	}
 	for _, head := range slices.Backward(heads) {
 		isRunning := slices.ContainsFunc(head.writerIDs, func(id uint64) bool { return c.leadershipIDs[id] })
 		if c.timeMs != 0 && head.startMs <= c.timeMs || c.timeMs == 0 && isRunning {
@@ -272,7 +282,9 @@ func (g *chainGraph) selectPath(choice historyChoice, hasBase func(*chainPath) b
 // describeHead returns what the operator needs to know about head.
 func (g *chainGraph) describeHead(keys *backuppb.KeySpan, head *chainHead, hasBase func(*chainPath) bool) *recoverypb.Head {
 	path := g.tracePath(head)
-	described := &recoverypb.Head{Span: keys, StartMs: head.startMs, LastMs: head.lastMs, LacksCheckpoint: !hasBase(path)}
+	described := &recoverypb.Head{
+		Span: keys, StartMs: head.startMs, LastMs: max(head.startMs, head.lastMs), LacksCheckpoint: !hasBase(path), HasFutureStart: head.hasFutureStart,
+	}
 	for _, run := range g.runs {
 		if path.digests[run.tipDigest] {
 			described.LastWriteMs = max(described.LastWriteMs, run.lastWriteMs)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -87,6 +88,8 @@ type chainModel struct {
 	abandoned [][]chainedRange
 	// hasGaps lets buffers overflow, and change sets get lost.
 	hasGaps bool
+	// futureMs is zero, or the first time that is in the future for the clock of the command.
+	futureMs int64
 }
 
 func (m *chainModel) allocateID() uint64 {
@@ -271,6 +274,9 @@ func (m *chainModel) recoverRows(t *testing.T, choice historyChoice) (result cha
 	}
 	h := newHistory(request)
 	h.chain = newChainState(int64(m.counter))
+	if m.futureMs != 0 {
+		h.chain = newChainState(m.futureMs - time.Minute.Milliseconds() - 1)
+	}
 	for h != nil && err == nil {
 		var next *history
 		err = h.useLog(t.Context(), func(h *history) (err error) {
@@ -420,6 +426,40 @@ func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 		}
 	}
 	t.Logf("%d logs have a restore, and %d of them need a choice", restoredCount, forkedCount)
+}
+
+func TestClockOfTheCommandCausesNoFork(t *testing.T) {
+	for seed := range uint64(*chainSeedCount / 4) {
+		m := newChainModel(*firstChainSeed + seed)
+		m.hasGaps = seed%2 == 0
+		for range 10 + m.random.IntN(70) {
+			m.runStep(0)
+		}
+		m.completeLog()
+		m.futureMs = 1 + m.random.Int64N(int64(m.counter))
+		if _, err := m.checkRecoveries(t); err != nil {
+			t.Fatalf("seed %d, with future times from %d: %v%s", *firstChainSeed+seed, m.futureMs, err, m.formatLog())
+		}
+	}
+}
+
+func TestHistoriesWithFutureTimesAreSelectedOnlyByTime(t *testing.T) {
+	m, first := forkChainModel(1)
+	histories := [][]chainedRange{first, m.ranges}
+	for _, m.futureMs = range []int64{1, m.ranges[0].leadership.StartMs - 2} { // Both histories have future times, or the second.
+		_, err := m.recoverRows(t, historyChoice{timeMs: LatestHistoryMs})
+		fork, isForked := errors.AsType[*ForkError](err)
+		if !isForked || len(fork.ListHistories()) != 2 || strings.Contains(err.Error(), "--history latest") {
+			t.Fatalf("with future times from %d, the error is %v, expected two histories with times as selectors", m.futureMs, err)
+		}
+		for index, ranges := range histories {
+			result, err := m.recoverRows(t, historyChoice{timeMs: fork.ListHistories()[index].SelectorMs})
+			m.ranges = ranges
+			if err = errors.Join(err, m.checkResult(result, true)); err != nil || !result.hasDiscardedWrites {
+				t.Errorf("with future times from %d, history %d has the error %v, and hasDiscardedWrites is %v", m.futureMs, index, err, result.hasDiscardedWrites)
+			}
+		}
+	}
 }
 
 // forkChainModel returns a model whose second history starts with termCount terms that have logged nothing, and the

@@ -79,6 +79,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 	electionMs := cluster.DiscardFutureTime(link.Leadership.GetStartMs(), nowMs)
 	var entries []byte
 	var lastChangeMs, lastWriteMs int64
+	lastRawMs := max(link.Leadership.GetStartMs(), link.CompleteMs)
 	for index, batch := range link.batches {
 		if index == 0 {
 			rootDigest = batch.PreviousDigest
@@ -92,8 +93,9 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 			tipDigest = entry.Digest
 		}
 		lastChangeMs = cluster.DiscardFutureTime(batch.FindNewestTimeMs(), nowMs)
+		lastRawMs = max(lastRawMs, batch.FindNewestTimeMs())
 		if hasKeyChange(batch) {
-			lastWriteMs = lastChangeMs
+			lastWriteMs = batch.FindNewestTimeMs()
 		}
 	}
 	if rootDigest == 0 {
@@ -116,6 +118,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 	linkMs := max(electionMs, completeMs, lastChangeMs)
 	run.startMs = selectEarlierMs(run.startMs, linkMs)
 	run.lastMs = max(run.lastMs, linkMs)
+	run.lastRawMs = max(run.lastRawMs, lastRawMs)
 	run.currentMs = max(run.currentMs, completeMs, lastChangeMs)
 	run.lastWriteMs = max(run.lastWriteMs, lastWriteMs)
 	if link.Leadership != nil && completeMs >= electionMs {
@@ -136,7 +139,7 @@ func (t *runTable) addCheckpoint(manifest *backuppb.Manifest) {
 	t.runs = append(t.runs, &chainRun{
 		span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
 		rootPosition: manifest.Position, tipPosition: manifest.Position, lastPosition: manifest.Position,
-		startMs: startMs, lastMs: startMs, currentMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
+		startMs: startMs, lastMs: startMs, lastRawMs: manifest.StartMs, currentMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
 	})
 }
 

@@ -43,6 +43,9 @@ func (e *ForkError) ListHistories() (histories []History) {
 		summary := summarizeHeads(histories[index].Heads)
 		histories[index].SelectorMs = max(1, summary.StartMs, min(summary.LastMs, histories[index+1].Heads[0].StartMs-1))
 	}
+	if summary := summarizeHeads(e.Heads); summary.HasFutureStart {
+		histories[len(histories)-1].SelectorMs = summary.LastMs
+	}
 	return histories
 }
 
@@ -54,6 +57,7 @@ func summarizeHeads(heads []*recoverypb.Head) *recoverypb.Head {
 		summary.LastMs = max(summary.LastMs, head.LastMs)
 		summary.LastWriteMs = max(summary.LastWriteMs, head.LastWriteMs)
 		summary.LacksCheckpoint = summary.LacksCheckpoint || head.LacksCheckpoint
+		summary.HasFutureStart = summary.HasFutureStart || head.HasFutureStart
 	}
 	return summary
 }
@@ -68,17 +72,16 @@ func (e *ForkError) Error() string {
 		if history.SelectorMs != LatestHistoryMs {
 			selector = formatTime(history.SelectorMs, "2006-01-02T15:04:05.000Z")
 		}
-		end := "a time after this machine's clock"
-		if summary.LastMs != 0 {
-			end = formatTime(summary.LastMs, time.RFC3339)
-		}
-		fmt.Fprintf(&text, "\n  --history %-24s  served until %s in %d key spans", selector, end, len(history.Heads))
+		fmt.Fprintf(&text, "\n  --history %-24s  served until %s in %d key spans", selector, formatTime(summary.LastMs, time.RFC3339), len(history.Heads))
 		if summary.LastWriteMs != 0 {
 			fmt.Fprintf(&text, ", last write at %s", formatTime(summary.LastWriteMs, time.RFC3339))
 		}
 		if summary.LacksCheckpoint {
 			text.WriteString("; cannot be selected, because its log leads to no readable checkpoint")
 		}
+	}
+	if summarizeHeads(e.Heads).HasFutureStart {
+		text.WriteString("\nsome of these times are after this machine's clock, so 'latest' selects none; after 'tristore admin time reset', they belong to an earlier history")
 	}
 	return text.String()
 }

@@ -87,7 +87,7 @@ type historyRequest struct {
 	// listRowSpans selects the rows of interest.
 	listRowSpans func(*backuppb.KeySpan) []replication.Span
 	choice       historyChoice
-	// nowMs is the clock of the command. A later time in the log precedes a reset of the cluster time, and orders no head.
+	// nowMs is the clock of the command. A later time in the log is a future time; see chainRun.lastRawMs.
 	nowMs int64
 	// scratchDirectory is replaced, and removed afterwards.
 	scratchFS        vfs.FS

@@ -686,6 +686,7 @@ type Head struct {
 	LastMs          int64                  `protobuf:"varint,3,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`                            // When it was last known to be served.
 	LastWriteMs     int64                  `protobuf:"varint,4,opt,name=last_write_ms,json=lastWriteMs,proto3" json:"last_write_ms,omitempty"`           // When it last changed a key. Zero if the log does not show it.
 	LacksCheckpoint bool                   `protobuf:"varint,5,opt,name=lacks_checkpoint,json=lacksCheckpoint,proto3" json:"lacks_checkpoint,omitempty"` // The digests lead from it to no readable checkpoint.
+	HasFutureStart  bool                   `protobuf:"varint,6,opt,name=has_future_start,json=hasFutureStart,proto3" json:"has_future_start,omitempty"`  // start_ms is after the clock of the command, so the order of the heads is unknown.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -751,6 +752,13 @@ func (x *Head) GetLastWriteMs() int64 {
 func (x *Head) GetLacksCheckpoint() bool {
 	if x != nil {
 		return x.LacksCheckpoint
+	}
+	return false
+}
+
+func (x *Head) GetHasFutureStart() bool {
+	if x != nil {
+		return x.HasFutureStart
 	}
 	return false
 }
@@ -1387,13 +1395,14 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"is_trusted\x186 \x01(\bR\tisTrusted\x12\x16\n" +
 	"\x06digest\x187 \x01(\x06R\x06digest\x12\x1d\n" +
 	"\n" +
-	"is_chained\x188 \x01(\bR\tisChained\"\xb7\x01\n" +
+	"is_chained\x188 \x01(\bR\tisChained\"\xe1\x01\n" +
 	"\x04Head\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x17\n" +
 	"\alast_ms\x18\x03 \x01(\x03R\x06lastMs\x12\"\n" +
 	"\rlast_write_ms\x18\x04 \x01(\x03R\vlastWriteMs\x12)\n" +
-	"\x10lacks_checkpoint\x18\x05 \x01(\bR\x0flacksCheckpoint\"-\n" +
+	"\x10lacks_checkpoint\x18\x05 \x01(\bR\x0flacksCheckpoint\x12(\n" +
+	"\x10has_future_start\x18\x06 \x01(\bR\x0ehasFutureStart\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\x81\x04\n" +
 	"\x0eRestoreRequest\x12\x14\n" +

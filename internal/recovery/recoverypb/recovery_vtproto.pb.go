@@ -228,6 +228,7 @@ func (m *Head) CloneVT() *Head {
 	r.LastMs = m.LastMs
 	r.LastWriteMs = m.LastWriteMs
 	r.LacksCheckpoint = m.LacksCheckpoint
+	r.HasFutureStart = m.HasFutureStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -786,6 +787,9 @@ func (this *Head) EqualVT(that *Head) bool {
 		return false
 	}
 	if this.LacksCheckpoint != that.LacksCheckpoint {
+		return false
+	}
+	if this.HasFutureStart != that.HasFutureStart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1814,6 +1818,16 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFutureStart {
+		i--
+		if m.HasFutureStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LacksCheckpoint {
 		i--
 		if m.LacksCheckpoint {
@@ -2691,6 +2705,9 @@ func (m *Head) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteMs))
 	}
 	if m.LacksCheckpoint {
+		n += 2
+	}
+	if m.HasFutureStart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4644,6 +4661,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCheckpoint = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFutureStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFutureStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
