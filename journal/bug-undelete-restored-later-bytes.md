@@ -26,9 +26,17 @@ Its records exist, because they were referenced at `--time`, which is within the
 
 A key that had no object at `--time` gets its last one, and its line says so. Permanently deleted versions still return by their IDs, each to its position.
 
+That first fix left three cases. Each has a test that failed, and the first two also failed on real processes:
+
+| Case | Result | Fix |
+| --- | --- | --- |
+| Versioning was enabled after the deletion. | The overwriting object returned as the null version, with exit status 0. | The null version that it had replaced takes its position. |
+| The key was written and deleted again in a bucket that was created again. | The newest bucket won, and no flag returned the object of `--time`. | The bucket of that time is read twice, and its objects of that time have priority. Versions still return to their positions. |
+| The key was overwritten in a gap of the log before `--time`, and only deleted after it. | The outdated value of the checkpoint returned as the object of `--time`. The rule of 0.4.0 gave the right one. | An object that was written before `--time` has no original. If one was written after it, earlier gaps are reported too. |
+
 ## Test
 
-`TestUndeleteRestoresTheObjectsOfItsTime` and `TestUndeleteNamesTheKeysThatWereWrittenAfterItsTime`.
+Those in `test/correctness/undelete_overwrite_test.go`, and `TestUndeleteNamesTheKeysThatWereWrittenAfterItsTime`.
 
 ## Cost
 

@@ -50,7 +50,7 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}
-		if len(h.listDeletionGaps(nil)) > 0 {
+		if len(h.listDeletionGaps(nil, u.request.Since.UnixMilli())) > 0 {
 			u.gaps = append(u.gaps, "of any bucket that existed only during a gap in the log of control")
 		}
 		// The state of a deleted row keeps its last value.

@@ -31,10 +31,21 @@ type deletedRow struct {
 	original *indexpb.Object
 	// isRecent reports that object was written at or after that time.
 	isRecent bool
+	// omittedWriteAt is UndeletedObject.OmittedWriteAt.
+	omittedWriteAt time.Time
+}
+
+// selectOriginal replaces the object of r by its original, which is not nil.
+func (r deletedRow) selectOriginal() deletedRow {
+	r.omittedWriteAt = time.UnixMilli(r.object.ModifiedMs).UTC()
+	r.object = r.original
+	r.original = nil
+	r.isRecent = false
+	return r
 }
 
 func (r deletedRow) describeObject() UndeletedObject {
-	outcome := UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC()}
+	outcome := UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC(), OmittedWriteAt: r.omittedWriteAt}
 	if r.isRecent {
 		outcome.WrittenAt = time.UnixMilli(r.object.ModifiedMs).UTC()
 	}
@@ -66,6 +77,9 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 	var rows []deletedRow
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		row, err := decodeDeletedRow(iterator.Value())
+		if row.original != nil && row.original.ModifiedMs <= row.object.ModifiedMs && row.object.ModifiedMs < since.UnixMilli() {
+			row.original = nil // It was overwritten before since, in a gap of the log.
+		}
 		row.isRecent = row.original != nil || row.object.ModifiedMs >= since.UnixMilli()
 		if err == nil && len(rows) > 0 && rows[0].key != row.key {
 			err = visit(rows)
@@ -140,7 +154,11 @@ func appendDeletedRow(rows []deletedRow, row deletedRow) []deletedRow {
 	last := &rows[len(rows)-1]
 	wasCurrent := last.wasCurrent || row.wasCurrent
 	original := cmp.Or(last.original, row.original)
-	if row.deletedMs > last.deletedMs {
+	// All objects from before versioning have one number, so an original that undelete has restored has that of its successor.
+	isOriginal := func(candidate, other deletedRow) bool {
+		return other.original != nil && other.original.VersionId == candidate.object.VersionId
+	}
+	if isOriginal(*last, row) || row.deletedMs > last.deletedMs && !isOriginal(row, *last) {
 		*last = row
 	}
 	last.wasCurrent = wasCurrent

@@ -143,10 +143,9 @@ func (h *history) findTailGapEndMs(base *recoverypb.Base, keys *backuppb.KeySpan
 	return endMs
 }
 
-// listDeletionGaps returns the intervals in which the log may lack deletions from the bases' ReplayFromMs on.
-func (h *history) listDeletionGaps(manifests []*backuppb.Manifest) []*backuppb.Gap {
+// listDeletionGaps returns the intervals in which the log may lack changes from sinceMs on.
+func (h *history) listDeletionGaps(manifests []*backuppb.Manifest, sinceMs int64) []*backuppb.Gap {
 	h.manifests = manifests
-	sinceMs := h.bases[0].ReplayFromMs
 	_, gaps := h.assessLog()
 	for _, gap := range gaps {
 		gap.StartMs = max(gap.StartMs, sinceMs)

@@ -99,8 +99,8 @@ func (h *history) getArchivedExtent(ctx context.Context, extentID uint64) (*clus
 func (u *undeletion) reportUndecodableStripes(ctx context.Context, h *history) error {
 	stripes, err := h.listNeededStripes(ctx, u.request.Since.UnixMilli(), u.control.GetExtent)
 	for _, stripe := range stripes {
-		if gap := "that are in the undecodable " + stripe.String(); stripe.IsAcknowledged && !slices.Contains(u.gaps, gap) {
-			u.gaps = append(u.gaps, gap)
+		if stripe.IsAcknowledged {
+			u.reportGap("that are in the undecodable " + stripe.String())
 		}
 	}
 	return err

@@ -91,16 +91,47 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 		return nil, errors.New("no gateway is running")
 	}
 	sources, err := u.listSourceBuckets(ctx, clusterMap)
-	// If several of the buckets had a key, the newest one's object must be the result.
-	if !request.Overwrites {
-		slices.Reverse(sources)
-	}
-	for _, source := range sources {
+	for _, pass := range u.planPasses(sources) {
 		if err == nil {
-			err = u.undeleteBucket(ctx, source)
+			err = u.undeleteBucket(ctx, pass.source, pass.isSelected)
 		}
 	}
 	return u.gaps, err
+}
+
+// undeletePass restores the keys of source whose newest deleted row is selected.
+type undeletePass struct {
+	source     *clusterpb.Bucket
+	isSelected func(deletedRow) bool
+}
+
+// planPasses takes the buckets of one name, oldest first. If several of them had a key, the result must be its object
+// of Since, and otherwise that of the newest bucket. Versions return to their positions instead.
+func (u *undeletion) planPasses(sources []*clusterpb.Bucket) (passes []undeletePass) {
+	prefersOriginals := !u.request.RestoresLatest && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF
+	hasOriginal := func(row deletedRow) bool { return row.original != nil || !row.isRecent }
+	var originalPasses []undeletePass
+	for index, source := range sources {
+		sinceMs := u.request.Since.UnixMilli()
+		if prefersOriginals && index+1 < len(sources) && source.CreatedMs < sinceMs && sources[index+1].CreatedMs >= sinceMs {
+			passes = append(passes, undeletePass{source, func(row deletedRow) bool { return !hasOriginal(row) }})
+			originalPasses = append(originalPasses, undeletePass{source, hasOriginal})
+		} else {
+			passes = append(passes, undeletePass{source, func(deletedRow) bool { return true }})
+		}
+	}
+	passes = append(passes, originalPasses...)
+	if !u.request.Overwrites { // The first copy of a key remains.
+		slices.Reverse(passes)
+	}
+	return passes
+}
+
+// reportGap adds gap unless an earlier pass has.
+func (u *undeletion) reportGap(gap string) {
+	if !slices.Contains(u.gaps, gap) {
+		u.gaps = append(u.gaps, gap)
+	}
 }
 
 func (c *Client) checkUndeleteTime(since, now time.Time) error {
@@ -180,20 +211,25 @@ func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, foun
 	}, use)
 }
 
-func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket) error {
+func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket, isSelected func(deletedRow) bool) error {
 	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
 	keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
 	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
-		u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
+		u.reportGap(formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
 	}
 	for _, gap := range u.unarchived {
 		if gap.Span.Overlaps(keys) {
-			u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
+			u.reportGap(formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
 		}
 	}
 	var copies errgroup.Group
 	copies.SetLimit(copiesPerGateway * len(u.gatewayIDs))
+	needsEarlierLog := false
 	startKey := func(rows []deletedRow) error {
+		if !isSelected(rows[0]) {
+			return ctx.Err()
+		}
+		needsEarlierLog = needsEarlierLog || rows[0].wasCurrent && rows[0].isRecent && !u.request.RestoresLatest
 		hasVersions := sourceBucket.Versioning != clusterpb.Versioning_VERSIONING_OFF || rows[0].object.VersionNumber > 0
 		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
 			return fmt.Errorf("the deleted bucket %q had versions; enable versioning on the new one first", u.bucket.Name)
@@ -206,15 +242,20 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	}
 	err := u.withHistory(ctx, backup.IndexSchema, u.found, keys, listVersionSpans, func(h *history) error {
 		if h.forks.isAmbiguous || h.hasForkBeforeRecovery(u.request.Since.UnixMilli()) {
-			u.gaps = append(u.gaps, FormatSpan(keys)+", because the log has two histories and does not show which was served last")
+			u.reportGap(FormatSpan(keys) + ", because the log has two histories and does not show which was served last")
 		}
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}
-		for _, gap := range h.listDeletionGaps(u.found.manifests) {
-			u.gaps = append(u.gaps, formatGap(gap))
+		err := h.visitDeletedRows(ctx, u.request.Since, startKey)
+		sinceMs := u.request.Since.UnixMilli()
+		if needsEarlierLog { // A deletion logs its row, but an overwrite does not: the object of Since comes from the changes after the base.
+			sinceMs = 0
 		}
-		return h.visitDeletedRows(ctx, u.request.Since, startKey)
+		for _, gap := range h.listDeletionGaps(u.found.manifests, sinceMs) {
+			u.reportGap(formatGap(gap))
+		}
+		return err
 	})
 	return errors.Join(err, copies.Wait())
 }
@@ -227,6 +268,10 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVersions bool) {
 	isNewestCurrent := false
 	if hasVersions {
+		// An overwrite before the bucket was versioned has left no version, so the original returns as the null version.
+		if rows[0].original != nil && rows[0].object.VersionNumber == 0 && !u.request.RestoresLatest {
+			rows[0] = rows[0].selectOriginal()
+		}
 		selected, err := u.dropUnneededMarkers(ctx, rows)
 		if err != nil {
 			u.reportOutcome(rows[0].describeVersion(), false, err)
@@ -258,16 +303,11 @@ func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVers
 // undeleteObject copies the object that the key of row had at Since. It copies that of row if the key had none, or
 // with RestoresLatest.
 func (u *undeletion) undeleteObject(ctx context.Context, row deletedRow) {
-	var omittedWriteAt time.Time
 	if row.original != nil && !u.request.RestoresLatest {
-		omittedWriteAt = time.UnixMilli(row.object.ModifiedMs).UTC()
-		row.object = row.original
-		row.isRecent = false
+		row = row.selectOriginal()
 	}
 	response, err := u.callGateway(ctx, row, false, u.request.IsDryRun)
-	outcome := row.describeObject()
-	outcome.OmittedWriteAt = omittedWriteAt
-	u.reportOutcome(outcome, response.GetIsSkipped(), err)
+	u.reportOutcome(row.describeObject(), response.GetIsSkipped(), err)
 }
 
 // dropUnneededMarkers keeps a delete marker only if it is older than the deletions to undo, and either hid a version

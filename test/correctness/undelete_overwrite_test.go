@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -70,4 +72,89 @@ func runUndeleteAfterOverwrites(t *testing.T, isVersioned bool) {
 	}
 	requireUndeleted(false, map[string]string{"overwritten": "original", "checkpointed": "original", "recreated": "original", "created": "latest", "unchanged": "original"})
 	requireUndeleted(true, map[string]string{"overwritten": "latest", "checkpointed": "latest", "recreated": "latest", "created": "latest", "unchanged": "original"})
+}
+
+// runAfterUndeleteTime writes "original" to the key "photo", and calls test with a later time.
+func runAfterUndeleteTime(t *testing.T, test func(f *fixture, since time.Time)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.requireSuccess(http.MethodPut, "photo", "original")
+		time.Sleep(maxLostWrites)
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		test(f, since)
+	})
+}
+
+func (f *fixture) requireBody(key, expected string) {
+	f.t.Helper()
+	if actual := f.requireSuccess(http.MethodGet, key, "").body; actual != expected {
+		f.t.Errorf("key %q has the body %q, expected %q", key, actual, expected)
+	}
+}
+
+func TestUndeleteRestoresTheObjectOfItsTimeAfterVersioningWasEnabled(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture, since time.Time) {
+		f.requireSuccess(http.MethodPut, "photo", "latest")
+		f.requireSuccess(http.MethodDelete, "photo", "")
+		f.requireSuccess(http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		outcomes, gaps, err := f.undeleteSince(since)
+		if err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].OmittedWriteAt.IsZero() {
+			f.t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected one object with an omitted write", outcomes, gaps, err)
+		}
+		f.requireContents("photo", "original")
+		f.requireUndeleted(recovery.UndeleteRequest{Since: since, RestoresLatest: true, Overwrites: true}, "photo")
+		f.requireContents("photo", "original latest")
+	})
+}
+
+func TestUndeleteRestoresTheObjectOfItsTimeFromADeletedBucket(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture, since time.Time) {
+		for _, body := range []string{"intermediate", "latest"} {
+			f.requireSuccess(http.MethodPut, "created", body)
+			f.deleteURLs("photo", "created", "")
+			f.requireSuccess(http.MethodPut, "", "")
+			f.requireSuccess(http.MethodPut, "photo", body)
+		}
+		f.deleteURLs("photo")
+		for _, request := range []recovery.UndeleteRequest{{}, {RestoresLatest: true, Overwrites: true}, {Overwrites: true}} {
+			request.Since = since
+			_, err := f.undelete(request)
+			requireNoError(f.t, err)
+			f.requireBody("created", "latest")
+			if request.RestoresLatest {
+				f.requireBody("photo", "latest")
+			} else {
+				f.requireBody("photo", "original")
+			}
+		}
+	})
+}
+
+// The log lacks an overwrite that precedes the time to restore, so its last value before that time is outdated.
+func TestUndeleteAfterAnOverwriteInAnEarlierGap(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture, _ time.Time) {
+		f.waitForLogWrite()
+		f.requireSuccess(http.MethodPut, "photo", "unlogged")
+		f.requireSuccess(http.MethodPut, "overwritten", "unlogged")
+		f.putObjects(0, "later", 3) // A restart applies and logs the last entries again.
+		f.killWithoutChangeBuffers(node.IndexStoreDirectory, f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.failReads(cluster.CheckpointExtent) // No checkpoint closes the gap.
+		f.WaitUntilReady()
+		time.Sleep(maxLostWrites)
+		since := time.Now().Add(-time.Second)
+		f.requireSuccess(http.MethodPut, "overwritten", "latest")
+		f.deleteURLs("photo")
+		f.failReads()
+		if outcomes, gaps, err := f.undeleteSince(since); len(gaps) > 0 || err != nil {
+			f.t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected no gap", outcomes, gaps, err)
+		}
+		f.requireBody("photo", "unlogged")
+		f.deleteURLs("overwritten")
+		if outcomes, gaps, err := f.undeleteSince(since); len(gaps) != 1 || err != nil {
+			f.t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the gap that has the object of its time", outcomes, gaps, err)
+		}
+	})
 }
