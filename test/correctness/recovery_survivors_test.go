@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -52,29 +53,45 @@ func TestRecoveryDoesNotCopyADivergedSurvivor(t *testing.T) {
 	}
 }
 
+// Control is recovered first, so the refusal for the index needs a control group that keeps its quorum.
 func TestRecoveryNeitherDropsNorTrustsTheEntriesOfASingleSurvivor(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
-		keys := f.putObjects(0, "photo", 2)
-		time.Sleep(maxLostWrites)
-		f.failRecoveryExtentWrites() // It keeps the deletion out of the log.
-		deleted := f.deleteKeys(keys[:1])
-		time.Sleep(time.Second)
-		f.Kill(0)
-		f.WipeIndexDisks(f.ListNodes()[1:]...)
-		f.Start(f.ListNodes()...)
-		for _, filesystem := range f.listDrives() {
-			filesystem.InjectErrors(nil)
-		}
-		if _, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrSingleSurvivor) {
-			t.Fatalf("the recovery gave error %v, expected %v", err, recovery.ErrSingleSurvivor)
-		}
-		client := f.NewRecoveryClient()
-		defer client.Close()
-		client.TrustsSingleSurvivor = true
-		_, err := client.Recover(t.Context())
-		requireNoError(t, err)
-		f.requireKeys(1, keys[1:], deleted)
+	t.Run("control", func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+			f.recoverSingleSurvivor(f.ListNodes(), "recover control")
+		})
 	})
+	t.Run("index", func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixtureWithIndexNodes(t, release.ChainedLog)
+			f.recoverSingleSurvivor(f.listReplicaHolders(node.IndexStoreDirectory), "recover the index")
+		})
+	})
+}
+
+// recoverSingleSurvivor leaves the first of voters with a deletion that the log lacks, and requires a refusal of refusedStep.
+func (f *fixture) recoverSingleSurvivor(voters []int, refusedStep string) {
+	keys := f.putObjects(0, "photo", 2)
+	time.Sleep(maxLostWrites)
+	f.failRecoveryExtentWrites() // It keeps the deletion out of the log.
+	deleted := f.deleteKeys(keys[:1])
+	time.Sleep(time.Second)
+	f.Kill(voters[0])
+	f.WipeIndexDisks(voters[1:]...)
+	f.Start(voters...)
+	for _, filesystem := range f.listDrives() {
+		filesystem.InjectErrors(nil)
+	}
+	if _, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrSingleSurvivor) || !strings.HasPrefix(err.Error(), refusedStep) {
+		f.t.Fatalf("the recovery gave error %v, expected %s: %v", err, refusedStep, recovery.ErrSingleSurvivor)
+	}
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	client.TrustsSingleSurvivor = true
+	_, err := client.Recover(f.t.Context())
+	requireNoError(f.t, err)
+	f.requireKeys(1, keys[1:], deleted)
 }
