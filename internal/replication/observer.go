@@ -68,7 +68,6 @@ func (nullObserver) ObserveCreation(*Descriptor, uint64)                        
 func (nullObserver) ObserveSplit(uint64, *Descriptor)                            {}
 func (nullObserver) ReadProposalTimeMs() int64                                   { return 0 }
 func (nullObserver) ObserveChanges(*Descriptor, uint64, iter.Seq[Change]) Record { return Record{} }
-func (nullObserver) IsOmitted([]byte) bool                                       { return false }
 func (nullObserver) ObserveDeletion(uint64)                                      {}
 func (nullObserver) ExportState(uint64) iter.Seq[[]byte]                         { return func(func([]byte) bool) {} }
 func (nullObserver) ImportState(*Host, *Descriptor, uint64, [][]byte) error      { return nil }
@@ -161,3 +160,6 @@ func (h *Host) importObserverState(offer *pb.SnapshotOffer, parts [][]byte) erro
 	}
 	return h.store.Sync()
 }
+
+// IsOmitted omits the group-local rows. A state machine may write them in Apply or in Flush, depending on its replica's batches.
+func (nullObserver) IsOmitted(key []byte) bool { return IsLocalRow(key) }
