@@ -76,4 +76,17 @@ A read also waits for a stalled peer, for up to 40 ms. In `test/outage`, whose m
 
 ## Snapshots
 
-A snapshot has any wrong row of its sender, and the copy then confirms it. `TestSnapshotCopiesNoWrongRow` shows that.
+Cross-checks assume independent replicas, but a snapshot has any wrong row of its sender. In `TestSnapshotCopiesNoWrongRow` a replaced voter
+confirmed its leader's 404 in 20 of 20 runs. A move is worse, because all nine new replicas are copies of one, and no audit would ever find the loss.
+
+| Option | Verdict |
+| --- | --- |
+| A peer hashes the range at the snapshot's index | One more scan in place of nine. It needs three messages with state at the peer, and a fallback without a peer. Not built; it is the next step if the scans matter. |
+| Every copy is unverified until a consistency check | It can deadlock: the check needs a commit, which can depend on a snapshot from the copy. |
+| **A learner is unverified, and is not promoted, until a check. A voter only requests one.** | Built from the first comparison of old rows, with no new message or format. No quorum depends on a learner. |
+
+A copy of a new group's first state is exempt. With a check one second after every bootstrap, `TestActiveGroupFailsOverInFewRoundTrips` failed 18 of 100 runs,
+probably because the check's entry coincided with the failure.
+
+**Cost.** Each move or replacement takes at least one check per range, which scans it on every replica, as the audit does once per `audit_period`. That is unmeasured for large stores.
+**Remains.** A lagging voter and its sender can confirm each other until the check ends, or until the next audit if the voter restarts before it.

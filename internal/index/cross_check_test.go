@@ -18,7 +18,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/index/rangestate"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // loseRows deletes all objects, versions and uploads from one store, once it has applied what the leader has.
@@ -218,9 +217,8 @@ func TestReadBehindAFailedLinkReturnsNoWrongRow(t *testing.T) {
 	})
 }
 
-// The new replica gets a snapshot of the leader's rows, and then confirms them.
+// The new replica gets a snapshot of the leader's rows, and is the peer that the leader asks first.
 func TestSnapshotCopiesNoWrongRow(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `key "key" has version 0`})
 	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
 		rangeID := f.locate("key").RangeId
 		f.loseRows(remoteLeaderID)
@@ -230,7 +228,19 @@ func TestSnapshotCopiesNoWrongRow(t *testing.T) {
 			status, _ := f.Server(5).Host().Status(rangeID)
 			return status.IsVerified
 		})
-		time.Sleep(10 * time.Second)
 		f.expectVersion("key", 1)
+	})
+}
+
+// All nine replicas of the other cell are copies of the leader's.
+func TestMoveCopiesNoWrongRow(t *testing.T) {
+	runFixture(t, indextest.Options{CellCount: 2}, func(f *fixture) {
+		f.put("key", 1)
+		f.loseRows(f.locate("key").LeaderNodeId)
+		cell := f.Source.Map().Cells[2]
+		f.expectSuccess(f.client.Move(f.ctx, makeKey("key"), cell.Id))
+		f.WaitUntil("the range has moved", func() bool { return slices.Equal(slices.Sorted(slices.Values(f.locate("key").NodeIds)), cell.NodeIds) })
+		f.expectVersion("key", 1)
+		f.expectConsistentReplicas()
 	})
 }

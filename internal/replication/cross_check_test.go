@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -74,5 +75,38 @@ func TestCrossCheckAfterAWriteStaysInItsSite(t *testing.T) {
 			c.put("key", "value")
 			requireWithin(t, 5*time.Millisecond, read)
 		}
+	})
+}
+
+func TestVoterThatInstallsAWrongRowHasItReplaced(t *testing.T) {
+	runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.put("committed", "a")
+		c.Crash(4)
+		c.putMany("key", 8, 1000)
+		requireNoError(t, c.Host(1).InjectRowLoss(replication.Span{Start: makeRowKey("c"), End: makeRowKey("d")}))
+		c.Start(4)
+		c.WaitUntil("the sender and the copy are found wrong", func() bool { return c.sumMetric("diverged_replicas_total", 1, 4) >= 2 })
+		time.Sleep(10 * time.Second)
+		c.requireConvergence(rootGroupID)
+		c.requireValue("committed", "a")
+	})
+}
+
+// Five voters, of which one is wrong, have no majority. The copy must not become a second wrong voter.
+func TestLearnerIsPromotedOnlyAfterItHasMatchedAMajority(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 10}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.put("committed", "a")
+		c.Crash(3, 6, 9, 7)
+		requireNoError(t, c.Host(1).InjectRowLoss(replication.Span{Start: makeRowKey("c"), End: makeRowKey("d")}))
+		c.setDesiredVoters(1, 2, 3, 4, 5, 6, 8, 9, 10)
+		isPromoted := func() bool { return slices.Contains(c.getStatus(2, rootGroupID).Descriptor.VoterNodeIDs(), 10) }
+		c.WaitUntil("the learner has its snapshot", func() bool { return c.sumMetric("installed_snapshots_total", 10) > 0 })
+		time.Sleep(10 * time.Second)
+		requireEqual(t, "is promoted", isPromoted(), false)
+		c.Start(3, 6, 9)
+		c.WaitUntil("the learner is promoted", isPromoted)
+		c.requireValue("committed", "a")
 	})
 }

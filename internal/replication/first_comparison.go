@@ -9,16 +9,29 @@ import (
 // maxRunningComparisons keeps the comparisons of all leaders of a cell within maxRunningChecksums.
 const maxRunningComparisons = 2
 
-// firstComparisonState verifies rows from before 0.3.0, which no ledger covers. Their replica is
-// unverified, and asks its leader for a consistency check, until they have matched a majority once.
+// firstComparisonState verifies rows from before 0.3.0, which no ledger covers, and rows from a snapshot, which has
+// any wrong row of its sender. Their replica asks its leader for a consistency check until they have matched a majority once.
 type firstComparisonState struct {
+	// needsComparison makes the replica unverified, and keeps a learner from its promotion. It is durable.
 	needsComparison bool
+	// isUncomparedCopy is set after a snapshot. A voter remains verified meanwhile, because the check needs a
+	// commit, and that can depend on a further snapshot from this voter.
+	isUncomparedCopy bool
 	// nextComparisonRequestTick is when this replica repeats its request.
 	nextComparisonRequestTick uint64
 	// A leader ignores requests while a check is queued or running, and then until nextComparisonTick,
 	// so that those which were sent before its verdict arrived expire.
 	isComparisonPending bool
 	nextComparisonTick  uint64
+}
+
+func isForLearner(offer *pb.SnapshotOffer) bool {
+	return offer.GroupDescriptor.FindReplica(offer.ToReplicaId).GetRole() == pb.Role_ROLE_LEARNER
+}
+
+// isUncomparedLearner reports whether a promotion could give the wrong rows of one sender a majority.
+func (r *replica) isUncomparedLearner() bool {
+	return r.needsComparison && r.descriptor.FindReplica(r.id).GetRole() == pb.Role_ROLE_LEARNER
 }
 
 func (r *replica) requestComparison() {
@@ -65,6 +78,7 @@ func (h *Host) startQueuedComparisons() {
 
 // markCompared needs no sync, because a crash only causes another comparison.
 func (r *replica) markCompared() {
+	r.isUncomparedCopy = false
 	if !r.needsComparison {
 		return
 	}

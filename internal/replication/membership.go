@@ -64,7 +64,7 @@ func (r *replica) isKnownConfirmed(member *pb.Replica) bool {
 	return r.leader.getFollower(member.ReplicaId).confirmedRunID == r.host.peers[member.NodeId].runID
 }
 
-// pollUnconfirmedLearners sends the request of a quorum read, which only a confirmed replica answers.
+// pollUnconfirmedLearners sends the request of a quorum read, which a learner answers only once it is confirmed and compared.
 func (r *replica) pollUnconfirmedLearners() {
 	for _, member := range r.descriptor.Replicas {
 		if member.Role == pb.Role_ROLE_LEARNER && r.host.isMemberLive(member) && !r.isKnownConfirmed(member) {

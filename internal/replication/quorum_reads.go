@@ -136,7 +136,7 @@ func (r *replica) startPositionPoll(reads []request) {
 }
 
 func (r *replica) handlePositionRequest(request *pb.Message) {
-	if !r.election.IsConfirmed() {
+	if !r.election.IsConfirmed() || r.isUncomparedLearner() {
 		return
 	}
 	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(r.log.lastIndex())}

@@ -254,7 +254,7 @@ func (r *replica) tick() bool {
 		isWaiting = r.tickFollower()
 	}
 	r.trimLog()
-	return isWaiting || needsRepair || !r.isVerified() || r.hasRequests()
+	return isWaiting || needsRepair || !r.isVerified() || r.isUncomparedCopy || r.hasRequests()
 }
 
 func (r *replica) isRetryDue() bool {

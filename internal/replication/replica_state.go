@@ -12,10 +12,12 @@ import (
 )
 
 // writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
-func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied *pb.LogPosition) {
+func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied *pb.LogPosition, isCompared bool) {
 	groupID := descriptor.GroupId
 	set(makeStateKey(groupID, suffixApplied), applied)
-	set(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
+	if isCompared {
+		set(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
+	}
 	set(makeStateKey(groupID, suffixDescriptor), descriptor)
 	set(makeStateKey(groupID, suffixHardState), state.encode())
 	set(makeStateKey(groupID, suffixTruncated), applied)

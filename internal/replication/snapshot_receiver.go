@@ -246,7 +246,8 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		r.descriptor, r.applied, r.hardState, r.isDiverged = descriptor, applied, plan.hardState, false
 		r.changeDigests.reset(session.offer.Applied)
 		r.historyPoll = nil
-		r.needsComparison = false
+		r.needsComparison = isForLearner(session.offer)
+		r.isUncomparedCopy = applied.term >= firstLeaderTerm // A group without entries has just been created.
 		r.checksum = nil
 		r.isCommitTermUnknown = true
 		if !plan.keepsLogSuffix {

@@ -81,7 +81,7 @@ func (s *snapshotStager) commit(obsoleteSpans []Span, state hardState) error {
 	for len(s.remainingSpans) > 0 {
 		s.beginNextSpan()
 	}
-	writeReplicaState(s.setMessage, descriptor, state, s.offer.Applied)
+	writeReplicaState(s.setMessage, descriptor, state, s.offer.Applied, !isForLearner(s.offer))
 	if history := s.offer.TermHistory; history != nil {
 		s.setMessage(makeStateKey(descriptor.GroupId, suffixTermHistory), history)
 	}

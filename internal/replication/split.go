@@ -127,7 +127,7 @@ func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
 	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
 	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
-	writeReplicaState(batch.setMessage, descriptor, state, position)
+	writeReplicaState(batch.setMessage, descriptor, state, position, true)
 	r, err := h.newReplica(descriptor, state, position, newRaftLog(h.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r

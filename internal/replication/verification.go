@@ -74,6 +74,7 @@ func (r *replica) inheritVerification(parent *replica, batch *Batch) {
 	if parent.historyPoll != nil {
 		r.startHistoryPoll()
 	}
+	r.isUncomparedCopy = parent.isUncomparedCopy
 	if parent.needsComparison {
 		r.needsComparison = true
 		batch.Delete(makeStateKey(r.groupID, suffixCompared))
@@ -89,7 +90,7 @@ func (r *replica) tickVerification() {
 		}
 		r.compareHistories()
 	}
-	if r.needsComparison {
+	if r.needsComparison || r.isUncomparedCopy {
 		r.requestComparison()
 	}
 }
