@@ -37,11 +37,14 @@ Three details make the last design safe and finite.
 | A second replica reads the stored status | The result table lacks refusals by a bucket's marker, and the commands of whole ranges. |
 | **Every replica keeps a digest of each command's results, and the leader asks a peer in its site** | Built: 2 messages within the site. It shares the choice of the peer and the wait for the commit with reads. A commit in one round trip can use the same digests on a follower in the gateway's site. |
 
-**Unconditional PUTs are not checked.** Their success still depends on the epoch floor and the bucket's state. A leader that was restarted without
+**Unconditional PUTs are checked only if the map predicts another result.** Their success still depends on the epoch floor and the bucket's state. A leader that was restarted without
 its floor row acknowledged a late PUT that the others refused, and a check of all writes prevented that. On real processes it cost only 2% more CPU of the index.
 But a commit needs any four followers, and a check needs a particular one. With the followers' links saturated (`TestGrowingCommitLatencyIsRefused`), the range
 committed 751 to 933 of the 1,130 PUT/s that the links carry, and the test requires 847. The exposure is a few dozen bytes per range, and needs a late PUT or a change of the bucket as well.
-It is listed among the limits. A commit that a follower answers would close it at no cost.
+A first version left it at that, as a limit. But the leader has a second, independent copy of those facts in the cluster map: a floor is raised only above a collectable epoch,
+and the map has the bucket's deletion and versioning state. It therefore asks a peer whenever the map predicts another result than a plain success, which costs the main job one map lookup per mutation.
+The three `TestLeaderWithoutIts...` tests failed 3 of 3 runs without that. What remains needs the damage and a map that lacks the change, as during a DeleteBucket or while the leader is cut off from control.
+A commit that a follower answers would close that too.
 
 **Two mistakes, which that test exposed.** The peer first returned the digests of all mutations of the entry, which is quadratic in the gateways that share it.
 And the hedge delay followed the latency of the winning request. On saturated links that stayed low, every check went to all peers, and the range fell

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
@@ -63,15 +66,23 @@ func digestReads(view *replication.View, queries [][]byte) ([]uint64, error) {
 }
 
 // needsCrossCheck reports whether one of results has a digest, and can depend on a row of its key. The success of an
-// unconditional write in an unversioned bucket depends only on the range's epoch floor and the bucket's state.
-func needsCrossCheck(mutations []*indexpb.Mutation, results []indexpb.Result) bool {
+// unconditional write depends only on the range's epoch floor and the bucket's state, which clusterMap can confirm instead.
+func needsCrossCheck(clusterMap *cluster.Map, mutations []*indexpb.Mutation, results []indexpb.Result) bool {
 	for i, mutation := range mutations {
 		isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
-		if results[i].Digest != 0 && (!isUnconditional || results[i].Status != indexpb.Status_OK) {
+		if results[i].Digest != 0 && (!isUnconditional || results[i].Status != indexpb.Status_OK || !isSuccessExpected(clusterMap, mutation)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isSuccessExpected reports whether clusterMap has no reason for a range to refuse an unconditional write, or to give it a version.
+// The collector raises an epoch floor only above a collectable epoch.
+func isSuccessExpected(clusterMap *cluster.Map, mutation *indexpb.Mutation) bool {
+	bucket := clusterMap.Buckets[indexkey.BucketID(mutation.Key)]
+	isPlainBucket := bucket.GetState() == clusterpb.Bucket_ACTIVE && bucket.GetVersioning() == clusterpb.Versioning_VERSIONING_OFF
+	return clusterMap.Version != 0 && mutation.Epoch > clusterMap.Header.CollectableEpoch && isPlainBucket
 }
 
 // crossCheckCommand fails with replication.ErrOutcomeUnknown unless a second replica has the same results.

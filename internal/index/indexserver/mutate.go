@@ -144,7 +144,7 @@ func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, shar
 				reportRewrittenTime(mutations[j], &results[j])
 			}
 		}
-		if err != nil || !needsCrossCheck(mutations, results) {
+		if err != nil || !needsCrossCheck(s.config.Source.Map(), mutations, results) {
 			done <- commandOutcome{admitted, results, err}
 			return
 		}
