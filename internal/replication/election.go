@@ -151,7 +151,7 @@ func (r *replica) getVote() election.Vote {
 }
 
 func (r *replica) getLocalState() election.LocalState {
-	return election.LocalState{Descriptor: r.descriptor, Vote: r.getVote(), IsStoreProved: r.host.IsStoreProved()}
+	return election.LocalState{Descriptor: r.descriptor, Vote: r.getVote(), IsStoreProved: r.isProved()}
 }
 
 // handleVoteResponse passes a rejection to Raft, and a granted vote to the election machine.

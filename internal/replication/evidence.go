@@ -200,13 +200,28 @@ func (h *Host) evaluateEvidence() {
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
-		e.isProved.Store(h.isProvedByPinnedWitnesses() || slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByAllSites))
+	case !e.isProved.Load() && h.canBeProved():
+		e.isProved.Store(h.isProvedByPinnedWitnesses() || h.isProvedInEveryGroup())
 	}
 }
 
-// isProvedByAllSites reports whether the other voters of r prove the store. The counter covers all groups, so
-// the voters of any one suffice.
+// canBeProved reports whether the data drives have answered or timed out, and no witness has contradicted the store.
+func (h *Host) canBeProved() bool {
+	return !h.evidence.state.IsRolledBack && (h.evidence.hasCheckedDrives || h.tickCount > driveTimeoutTicks)
+}
+
+func (h *Host) isProvedInEveryGroup() bool {
+	replicas := h.replicaTable.ordered
+	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *replica) bool { return !r.isProvedByAllSites() })
+}
+
+// isProved reports whether the store has lost no commit of r's group, although it may be unproved for others.
+func (r *replica) isProved() bool {
+	return r.host.IsStoreProved() || r.host.canBeProved() && r.isProvedByAllSites()
+}
+
+// isProvedByAllSites reports whether the other voters of r prove the store for r's group. They do not prove it
+// for a group with other voters, which can have committed entries while all of these were down.
 func (r *replica) isProvedByAllSites() bool {
 	h := r.host
 	var witnesses []proof.Witness
