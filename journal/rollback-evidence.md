@@ -169,6 +169,19 @@ About 40 tests had used a restart of two sites, most of them only to produce a f
 One of them then failed in 7 of 15 runs, and showed an older gap. Attested voters need more campaigns, so a PUT of the restored history got the index and the term of an election's empty entry in the lost one.
 An empty entry had the proposal ID 0, which also meant "unknown", so a replica took the two for equal, and continued with the other history without being contradicted. Empty entries now have the ID 1.
 
+### The voters of one group prove no other
+
+Every release until 0.5.0 proved a whole store by the voters of any one of its groups, because the counter covers them all. The model has one group, so it could not object.
+But a counter shows only what its witness has heard. While a range moves from cell A to cell B, the stores of B are its learners, and so have A's voters as witnesses.
+Site Z and A's voters in Y failed during a move, X was copied, and B committed on X and Y. After a restore of X, all nine voters of A agreed with the copies. They proved B's stores in X and in Z, which elected a leader without the commit.
+That is one restored site. `TestVotersOfAnotherGroupProveNoReplica` fails on 0.4.0 too.
+
+| Option | Result |
+| --- | --- |
+| Apply the record of absent peers also when all nine agree | Not built. It misses copies from the moment of the failure. |
+| Prove the store only if all its groups do | Safe, but one moving range then keeps all of B waiting for A (`TestGroupRestartsWithoutTheVotersOfAnotherGroup`). |
+| The same for what the store tells its peers, and for pinning, while an election asks only the group's own voters | Chosen. Pins and attestations still cover the whole store. |
+
 ## Snapshots of memory
 
 A process that resumes from a snapshot of its memory keeps its run ID, and the comparison accepted any counter of the present run.
@@ -179,6 +192,7 @@ A process that resumes from a snapshot of its memory keeps its run ID, and the c
 | The store sends a silent witness no later counter, until that witness has reported its own | No miss and no false alarm in 8,631 states. It also works with witnesses of 0.4.0. |
 | Nothing more | If the original had restarted since the snapshot, the resumed run released the witness's later counter with its first heartbeat. A release now names the run that was checked. |
 | Keep the store, unproved, if its groups need it | Not built. A resumed leader writes other entries with the indexes and the term of the lost ones, and its log could win an election. The store is moved aside at once. |
+| Any witness that has agreed, and then remembers a later run, shows a resumption | On real processes, all machines were restored from copies, and one then returned with its original disk. The other eight moved their stores aside at once, and with them every write since the restore; 0.4.0 kept serving. A restarted witness now counts only once it has found its own history intact. |
 
 No test resumes a real virtual machine. The tests script the other side of the protocol.
 

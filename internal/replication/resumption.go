@@ -22,17 +22,39 @@ func (h *Host) discloseSyncCount(p *peer) uint64 {
 
 // checkResumption returns ErrRolledBack if witnessed, which p remembers and which may be nil, is from the future of this process.
 func (h *Host) checkResumption(p *peer, witnessed *pb.SyncCounter) error {
-	e := &h.evidence
-	disclosure := e.disclosures[p.nodeID]
+	disclosure := h.evidence.disclosures[p.nodeID]
 	isLaterSync := witnessed.GetRunId() == h.identity.RunId && disclosure.IsContradictedBy(witnessed.SyncCount)
-	// After a known rollback, a witness that was restored itself can remember one of the lost runs again.
-	hasLostRuns := e.state.IsRolledBack || e.state.MaskedRollbackRunNumber != 0 || slices.Contains(e.state.AbandonedRunIds, witnessed.GetRunId())
-	isLaterRun := witnessed.GetRunNumber() > e.runNumber && e.comparisons[p.storeID] == counterAgrees && !hasLostRuns
-	if !isLaterSync && !isLaterRun {
+	if !isLaterSync && !h.isLaterRun(p, witnessed) {
 		return nil
 	}
 	return fmt.Errorf("%w: node %d remembers sync %d of run %d, so this process has resumed from a snapshot of its memory",
 		ErrRolledBack, p.nodeID, witnessed.SyncCount, witnessed.RunNumber)
+}
+
+// isLaterRun reports whether p, which has agreed with this run, now remembers a later one.
+func (h *Host) isLaterRun(p *peer, witnessed *pb.SyncCounter) bool {
+	e := &h.evidence
+	// After a known rollback, a witness that was restored itself can remember one of the lost runs again.
+	hasLostRuns := e.state.IsRolledBack || e.state.MaskedRollbackRunNumber != 0 || slices.Contains(e.state.AbandonedRunIds, witnessed.GetRunId())
+	return witnessed.GetRunNumber() > e.runNumber && e.comparisons[p.storeID] == counterAgrees && !hasLostRuns
+}
+
+// checkWitnessHistory reports whether the counter in message can be compared yet.
+//
+// A restarted witness has a second reason to remember a later run: both stores were restored from copies unnoticed, and
+// the witness has now returned with its original disk. Every other store of its groups is then in the same state, so
+// none must be moved aside. That witness lacks the counter that this store remembers of it, and reports so once it has
+// compared the two. This store then repeats its own comparison, as if the witness had not agreed before.
+func (h *Host) checkWitnessHistory(p *peer, message *pb.Evidence) bool {
+	hasRestarted := h.evidence.peerCounters[p.storeID].GetRunId() != p.runID
+	if !hasRestarted || !h.isLaterRun(p, message.WitnessedCounter) {
+		return true
+	}
+	if message.HasServedAfterRollback || message.IsCurrent && !message.IsIntact {
+		delete(h.evidence.comparisons, p.storeID)
+		return true
+	}
+	return message.ReleasesCounter
 }
 
 // isFromResumedProcess reports whether the counter of envelope is lower than one that its run has sent before. So is

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,4 +96,56 @@ func TestResumedProcessDoesNotReleaseALaterCounter(t *testing.T) {
 		}}})
 		requireEqual(t, "witnessed run", w.received.Load().WitnessedCounter.RunId, last.WitnessedCounter.RunId)
 	})
+}
+
+// The original has restarted since the snapshot, and so has the witness, which agrees with the counter that the subject remembers.
+func TestRestartedWitnessFindsAResumedProcess(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		w := newScriptedWitness(c)
+		own := w.received.Load().Counter
+		w.sender.RunId++
+		for _, hasCompared := range []bool{false, true} {
+			w.deliver(&pb.Envelope{Liveness: &pb.Liveness{Evidence: &pb.Evidence{
+				WitnessedCounter: &pb.SyncCounter{StoreId: own.StoreId, RunNumber: own.RunNumber + 1, RunId: own.RunId + 1},
+				RecipientRunId:   own.RunId, ReleasesCounter: hasCompared,
+			}}})
+			requireEqual(t, "the store is rolled back", errors.Is(c.Host(subjectNodeID).Err(), replication.ErrRolledBack), hasCompared)
+			requireEqual(t, "the later counter is released", w.received.Load().ReleasesCounter, false)
+		}
+	})
+}
+
+// After a restore of all nodes, node 5 returns with its original disk, which remembers later runs of all the others.
+func TestReturnOfAnOriginalDiskMovesNoOtherStoreAside(t *testing.T) {
+	for _, copyRestartCount := range []int{0, 3} { // With more runs than the original, that looks like an old copy.
+		t.Run(fmt.Sprint(copyRestartCount, " restarts of the copy"), func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				restartNodes := func(count int, nodeIDs ...uint32) {
+					for range count {
+						c.Crash(nodeIDs...)
+						c.Start(nodeIDs...)
+						c.put("other", "value")
+						time.Sleep(evidenceDelay)
+					}
+				}
+				time.Sleep(evidenceDelay)
+				copies := c.copyDisks(c.ListNodeIDs()...)
+				restartNodes(2, c.ListNodeIDs()...)
+				original := c.CopyDisk(5)
+				c.crashAndRestore(copies)
+				clear(c.leaderRuns) // The terms repeat.
+				restartNodes(1, c.ListNodeIDs()...)
+				restartNodes(copyRestartCount, 5)
+				c.put("key", "new")
+				c.Crash(5)
+				c.ReplaceDisk(5, original)
+				c.Start(5)
+				time.Sleep(2 * evidenceDelay)
+				for _, nodeID := range []uint32{1, 2, 3, 4, 6, 7, 8, 9} {
+					requireNoError(t, c.Host(nodeID).Err())
+				}
+				c.requireValue("key", "new")
+			})
+		})
+	}
 }

@@ -98,6 +98,9 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	if message.GetRecipientRunId() != h.identity.RunId {
 		return // the peer may have yet to receive the last counter of this store's previous run
 	}
+	if !h.checkWitnessHistory(p, message) {
+		return
+	}
 	p.isIntact = message.IsIntact
 	witnessed := message.WitnessedCounter
 	failStoreOnError(h.checkResumption(p, witnessed))
