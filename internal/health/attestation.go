@@ -59,7 +59,7 @@ func (s *Survey) hasUnready(member *replicationpb.MemberReport, reason replicati
 // describeMissingEvidence returns EVIDENCE_MISSING, with the command that ends the wait if there is one.
 func (s *Snapshot) describeMissingEvidence() findingKind {
 	var names []string
-	for _, nodeID := range listWaitingNodes([]*Survey{&s.ControlSurvey, &s.IndexSurvey}, (*Survey).listLeaderlessSets) {
+	for _, nodeID := range listWaitingNodes([]*Survey{&s.ControlSurvey, &s.IndexSurvey}, (*Survey).listStalledSets) {
 		names = append(names, s.Nodes[nodeID].GetName())
 	}
 	kind := evidenceMissing

@@ -170,10 +170,14 @@ func (s *Survey) listServingSets() []replicaSet {
 	return slices.DeleteFunc(slices.Concat(s.finalSets, s.pendingSets), func(set replicaSet) bool { return !set.isServing })
 }
 
-// listLeaderlessSets returns the followers' reports on the keys that no group serves.
-func (s *Survey) listLeaderlessSets() []replicaSet {
+// listStalledSets returns the followers' reports on the keys that no group serves, and those of leaders that count no
+// quorum. A leader outlasts a quick restart of its voters, although they ignore it until their term polls end.
+func (s *Survey) listStalledSets() []replicaSet {
 	unserved := s.FindUnservedSpans()
-	return slices.DeleteFunc(slices.Clone(s.pendingSets), func(set replicaSet) bool { return !set.overlapsAny(unserved) })
+	return slices.DeleteFunc(slices.Clone(s.pendingSets), func(set replicaSet) bool {
+		lacksQuorum := set.isServing && set.countVoters(set.isCounted) < quorumSize
+		return !lacksQuorum && !set.overlapsAny(unserved)
+	})
 }
 
 // FindUnservedSpans returns the keys for which no store reported a serving leader.

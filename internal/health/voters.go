@@ -97,7 +97,7 @@ func (s *Snapshot) addQuorumFindings(findings *findingList, surveyed tier) {
 	}
 
 	var waitingNames []string
-	for _, set := range surveyed.listLeaderlessSets() {
+	for _, set := range surveyed.listStalledSets() {
 		respondingCount := set.countVoters(func(index int) bool { return surveyed.hasResponded(set.members[index]) })
 		if respondingCount >= quorumSize && slices.ContainsFunc(set.members, surveyed.lacksProof) {
 			waitingNames = append(waitingNames, surveyed.formatSet(set))

@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // restartDuration suffices for a restart that needs no operator.
@@ -75,5 +77,24 @@ func TestOneAttestationRestoresControlAndIndexOnSeparateNodes(t *testing.T) {
 		f.Crash(f.ListNodes()...)
 		f.Start(survivors...)
 		f.requireWaitForAttestation(survivors, keys)
+	})
+}
+
+// The restarted voters are never silent for long enough to depose the leaders, but do not follow them.
+func TestHealthNamesAnAttestationWhileALeaderRemains(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := f.putObjects(0, "photo", 3)
+		f.Crash(append(f.ListSite(2), f.ListSite(1)[2])...)
+		f.requireUnaidedService(keys)
+		controlLeader, _ := f.findLeader(node.ControlStoreDirectory)
+		indexLeader, _ := f.findLeader(node.IndexStoreDirectory)
+		followers := slices.DeleteFunc(append(f.ListSite(0)[1:], f.ListSite(1)[:2]...), func(nodeIndex int) bool {
+			return nodeIndex == controlLeader || nodeIndex == indexLeader
+		})
+		f.Crash(followers[0])
+		f.Start(followers[0])
+		f.requireWaitForAttestation(followers[:1], keys)
 	})
 }
