@@ -169,6 +169,9 @@ About 40 tests had used a restart of two sites, most of them only to produce a f
 One of them then failed in 7 of 15 runs, and showed an older gap. Attested voters need more campaigns, so a PUT of the restored history got the index and the term of an election's empty entry in the lost one.
 An empty entry had the proposal ID 0, which also meant "unknown", so a replica took the two for equal, and continued with the other history without being contradicted. Empty entries now have the ID 1.
 
+The printed command was missing in the oldest case. With a site and a voter down, a survivor that restarted in under a second never deposed its leader, and health looked only at groups without one.
+It now also looks at a leader that counts fewer than five voters.
+
 ### The voters of one group prove no other
 
 Every release until 0.5.0 proved a whole store by the voters of any one of its groups, because the counter covers them all. The model has one group, so it could not object.
@@ -200,6 +203,8 @@ No test resumes a real virtual machine. The tests script the other side of the p
 
 - A site and a machine are restored, the commit was on five voters, and the fifth is unreachable: 832 scenarios of the model. The copies must be from the moment at which the other four failed, or from before an attestation of the five.
   It looks like a power loss that one machine has not survived. Witnesses on storage nodes could end it, and the two remaining waits with five and eight voters.
+- A store pins all the peers that follow it, or none. A learner, or a former voter whose subscription has not ended, is a sixth one during the outage of a site, so two voters that restart then wait. Real processes showed this 9 s after a former voter had returned.
+  Pinning only the voters was not built: the store would ignore its learners, and a new leader that its descriptor lacks.
 - The model has no lag, and assumes that the voters of a commit hear each other. In the code, witnesses lag by up to 2 s, and the longest log campaigns first.
 - Simultaneous copies of more than a site and a machine look like a power loss.
 - To voters that have heard nothing since the snapshot, a resumed machine looks like a paused one.

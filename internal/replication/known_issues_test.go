@@ -23,6 +23,12 @@ func TestSurvivorRestartsWhileASiteAndAVoterAreDown(t *testing.T) {
 	})
 }
 
+// The former voter is a sixth peer until its subscriptions end, so the stores pin no witnesses.
+func TestTwoVotersRestartWithoutASiteAfterAChangeOfVoters(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})
+	restartTwoVotersAfterAChangeOfVoters(t, evidenceDelay)
+}
+
 // The last quorum was a site and two voters. Without one of the two, the rest is a site and a drive.
 func TestEightVotersServeAfterSequentialStop(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: unavailableSymptom})

@@ -125,3 +125,21 @@ func TestStoreRejoinsAfterItsPinnedWitnessesWereReplaced(t *testing.T) {
 		c.requireConvergence(rootGroupID)
 	})
 }
+
+// restartTwoVotersAfterAChangeOfVoters replaces node 1 by node 10, stops site 2, and restarts two voters after delay.
+func restartTwoVotersAfterAChangeOfVoters(t *testing.T, delay time.Duration) {
+	runCluster(t, clusterOptions{nodeCount: 18}, func(_ *testing.T, c *testCluster) {
+		c.put("committed", "a")
+		c.setDesiredVoters(2, 3, 4, 5, 6, 7, 8, 9, 10)
+		c.requireConvergence(rootGroupID)
+		c.Crash(listSiteNodes(2)...)
+		time.Sleep(delay)
+		c.Crash(2, 4)
+		c.Start(2, 4)
+		c.requireValue("committed", "a")
+	})
+}
+
+func TestFormerVoterStopsPreventingPins(t *testing.T) {
+	restartTwoVotersAfterAChangeOfVoters(t, 25*time.Second)
+}
