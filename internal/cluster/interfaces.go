@@ -126,7 +126,7 @@ type ExtentTable interface {
 // BucketTable changes buckets. When a call returns, Source.Map includes the change.
 type BucketTable interface {
 	// CreateBucket returns ErrBucketExists if the name is in use, whatever the owner.
-	CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error)
+	CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error)
 	// MarkBucketDeleted frees the name. The caller has finalized the deletion in the index.
 	MarkBucketDeleted(ctx context.Context, bucketID uint64) error
 	// ModifyBucket stores and returns a copy of the bucket that modify has changed. It calls modify again after a conflict.

@@ -23,6 +23,13 @@ type budgetedBuckets struct {
 	maxBytes int64
 }
 
+func (b budgetedBuckets) CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
+	if err := b.checkAddedBytes(countDocumentBytes(&clusterpb.Bucket{Tags: tags})); err != nil {
+		return nil, err
+	}
+	return b.BucketTable.CreateBucket(ctx, name, owner, tags...)
+}
+
 func (b budgetedBuckets) ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error) {
 	if err := b.checkGrowth(bucketID, modify); err != nil {
 		return nil, err
@@ -45,11 +52,15 @@ func (b budgetedBuckets) checkGrowth(bucketID uint64, modify func(*clusterpb.Buc
 		return nil
 	}
 	modify(next)
-	totalBytes := countDocumentBytes(next) - countDocumentBytes(buckets[bucketID])
-	if totalBytes <= 0 {
+	return b.checkAddedBytes(countDocumentBytes(next) - countDocumentBytes(buckets[bucketID]))
+}
+
+func (b budgetedBuckets) checkAddedBytes(addedBytes int64) error {
+	if addedBytes <= 0 {
 		return nil
 	}
-	for _, bucket := range buckets {
+	totalBytes := addedBytes
+	for _, bucket := range b.getMap().Buckets {
 		totalBytes += countDocumentBytes(bucket)
 	}
 	if totalBytes > b.maxBytes {

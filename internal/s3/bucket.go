@@ -31,13 +31,18 @@ func (r *request) createBucket() error {
 	if !isValidBucketName(r.bucketName) {
 		return errInvalidBucketName
 	}
-	if err := r.readCheckedXML(maxConfigurationBytes, r.validateBucketConfiguration); err != nil {
+	var tags []*clusterpb.Tag
+	err := r.readCheckedXML(maxConfigurationBytes, func(document []byte) (err error) {
+		tags, err = r.parseBucketConfiguration(document)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
 		return errOutOfScope
 	}
-	if err := r.claimBucketName(); err != nil {
+	if err := r.claimBucketName(tags); err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
@@ -45,12 +50,12 @@ func (r *request) createBucket() error {
 }
 
 // claimBucketName creates the bucket. Creating one's own bucket again succeeds and changes nothing, as in
-// S3's us-east-1.
-func (r *request) claimBucketName() error {
+// S3's us-east-1, unless the request has tags that differ from the bucket's.
+func (r *request) claimBucketName(tags []*clusterpb.Tag) error {
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
 	defer cancel()
 	for {
-		if _, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner); !errors.Is(err, cluster.ErrBucketExists) {
+		if _, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner, tags...); !errors.Is(err, cluster.ErrBucketExists) {
 			return err
 		}
 		if err := r.refreshMap(); err != nil {
@@ -58,19 +63,36 @@ func (r *request) claimBucketName() error {
 		}
 		switch existing := r.clusterMap.FindBucket(r.bucketName); {
 		case existing == nil: // It was deleted after the refusal.
-		case existing.Owner == r.accessKey.Owner:
-			return nil
-		default:
+		case existing.Owner != r.accessKey.Owner:
 			return errBucketAlreadyExists
+		case len(tags) > 0 && !slices.EqualFunc(tags, existing.Tags, isSameTag):
+			return errBucketAlreadyOwned
+		default:
+			return nil
 		}
 	}
 }
 
-func (r *request) validateBucketConfiguration(document []byte) error {
+func isSameTag(left, right *clusterpb.Tag) bool {
+	return left.Key == right.Key && left.Value == right.Value
+}
+
+var bucketTagsSchema = xmlSchema{"Tags": "Tag*", "Tag": "Key Value"}
+
+// parseBucketConfiguration validates the body of CreateBucket, and returns its tags.
+func (r *request) parseBucketConfiguration(document []byte) ([]*clusterpb.Tag, error) {
 	if len(document) == 0 {
-		return nil
+		return nil, nil
 	}
-	return visitXMLChildren(document, "CreateBucketConfiguration", func(name string, decode func(any) error) error {
+	var tagsElement *xmlElement
+	err := visitXMLChildren(document, "CreateBucketConfiguration", func(name string, decode func(any) error) (err error) {
+		if name == "Tags" {
+			if tagsElement != nil {
+				return errMalformedXML.withMessage("The element CreateBucketConfiguration has several Tags elements, expected 1.")
+			}
+			tagsElement, err = bucketTagsSchema.decodeElement(name, decode)
+			return err
+		}
 		if name != "LocationConstraint" {
 			return errNotImplemented.withMessage("The element %.64q of CreateBucketConfiguration is not supported.", name)
 		}
@@ -84,6 +106,10 @@ func (r *request) validateBucketConfiguration(document []byte) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return parseTagElements(tagsElement, maxBucketTags)
 }
 
 // confirmBucket authorizes the request again on a refreshed map. Operations that do not reach

@@ -18,7 +18,7 @@ type releasedNameTable struct {
 	attemptCount int
 }
 
-func (b *releasedNameTable) CreateBucket(_ context.Context, name, owner string) (*clusterpb.Bucket, error) {
+func (b *releasedNameTable) CreateBucket(_ context.Context, name, owner string, _ ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
 	if b.attemptCount++; b.attemptCount == 1 {
 		return nil, cluster.ErrBucketExists
 	}

@@ -39,6 +39,7 @@ var (
 	errBadDigest              = &apiError{400, "BadDigest", "The body does not match Content-MD5."}
 	errBadRequest             = &apiError{400, "BadRequest", ""}
 	errBucketAlreadyExists    = &apiError{409, "BucketAlreadyExists", "Another owner has a bucket with this name."}
+	errBucketAlreadyOwned     = &apiError{409, "BucketAlreadyOwnedByYou", "You already own this bucket, and it has other tags. Change them with PutBucketTagging."}
 	errBucketNotEmpty         = &apiError{409, "BucketNotEmpty", "The bucket has objects, noncurrent versions or delete markers. ListObjectVersions shows them."}
 	errConditionalConflict    = &apiError{409, "ConditionalRequestConflict", "The object changed during the request. Send the request again."}
 	errEntityTooLarge         = &apiError{400, "EntityTooLarge", "The upload exceeds the size limit: 5 GiB for a request, 256 GiB for an object."}

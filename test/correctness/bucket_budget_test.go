@@ -26,6 +26,7 @@ func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
 			requireNoError(t, f.Node(0).Control.SetBucketCORS(t.Context(), bucket.Id, make([]byte, documentBytes)))
 		}
 		for query, document := range map[string]string{
+			"":           "<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>",
 			"?cors":      "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule></CORSConfiguration>",
 			"?lifecycle": "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>",
 		} {

@@ -61,3 +61,25 @@ func TestVirtualHostedAddressing(t *testing.T) {
 		expectEqual(t, page.Keys, "a/b")
 	})
 }
+
+func TestCreateBucketStoresTags(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.bucket += "-tagged"
+		const team, stage = "<Tag><Key>team</Key><Value>photos</Value></Tag>", "<Tag><Key>stage</Key><Value>test</Value></Tag>"
+		createBucket := func(tags string) response {
+			return c.send("PUT", "", "", []byte("<CreateBucketConfiguration><Tags>"+tags+"</Tags></CreateBucketConfiguration>"))
+		}
+		createBucket(team+team).expectError(400, "InvalidTag")
+		createBucket(team+"</Tags><Tags>"+stage).expectError(400, "MalformedXML")
+		c.send("HEAD", "", "", nil).expectStatus(404)
+		createBucket(team + stage).expectStatus(200)
+		createBucket(stage + team).expectStatus(200)
+		createBucket(team).expectError(409, "BucketAlreadyOwnedByYou")
+		c.send("PUT", "", "", nil).expectStatus(200)
+		var tagging struct {
+			Values []string `xml:"TagSet>Tag>Value"`
+		}
+		c.send("GET", "", "tagging", nil).expectStatus(200).decode(&tagging)
+		expectEqual(t, tagging.Values, "test", "photos")
+	})
+}

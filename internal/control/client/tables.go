@@ -131,8 +131,8 @@ func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequ
 }
 
 // CreateBucket implements cluster.BucketTable.
-func (c *Client) CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error) {
-	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner}}}
+func (c *Client) CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
+	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner, Tags: tags}}}
 	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
 	if err != nil {
 		return nil, err
