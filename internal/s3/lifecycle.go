@@ -23,7 +23,7 @@ const (
 )
 
 func (r *request) putBucketLifecycle() error {
-	root, err := r.readXMLTree("LifecycleConfiguration", lifecycleSchema)
+	root, err := r.readXMLTree(maxLifecycleBytes, "LifecycleConfiguration", lifecycleSchema)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ func parseLifecycleRules(root *xmlElement) ([]*clusterpb.LifecycleRule, error) {
 	if len(root.Children) == 0 {
 		return nil, errMalformedXML.withMessage("The configuration has no Rule element.")
 	}
+	if len(root.Children) > maxLifecycleRules {
+		return nil, errMalformedXML.withMessage("The configuration has %d rules; the limit is %d.", len(root.Children), maxLifecycleRules)
+	}
 	var rules []*clusterpb.LifecycleRule
 	isUsedID := map[string]bool{}
 	for _, element := range root.Children {

@@ -13,6 +13,7 @@ const (
 	maxBucketPageEntries = 10000
 	maxDeleteKeys        = 1000
 	maxCORSRules         = 100
+	maxLifecycleRules    = 1000
 	maxObjectTags        = 10
 	maxBucketTags        = 50
 	maxTagKeyLength      = 128
@@ -24,6 +25,7 @@ const (
 	maxXMLAttributes      = 32
 	maxXMLEqualsSigns     = 2 * maxKeyBytes
 	maxConfigurationBytes = 64 << 10
+	maxLifecycleBytes     = 512 << 10
 
 	defaultMemoryLimit = 1 << 30
 	// By default there is a connection for each memoryPerConnection of the memory limit, and at least

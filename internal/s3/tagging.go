@@ -86,7 +86,7 @@ func convertFormTagging(field string) (string, error) {
 }
 
 func (r *request) readTags(maxCount int) ([]*clusterpb.Tag, error) {
-	root, err := r.readXMLTree("Tagging", taggingSchema)
+	root, err := r.readXMLTree(maxConfigurationBytes, "Tagging", taggingSchema)
 	if err != nil {
 		return nil, err
 	}
