@@ -100,6 +100,10 @@ func (c *canonicalRequest) appendHeaderValue(output []byte, lowerName string) []
 	if values == nil {
 		// The JavaScript SDK v2 signs a header whose value it puts only into the query.
 		values = []string{c.query.getHoistedHeader(lowerName)}
+		if lowerName == "expect" && values[0] == "" {
+			// A proxy such as nginx answers this header itself, and removes it. It has one defined value, which changes no operation.
+			values[0] = "100-continue"
+		}
 	}
 	for index, value := range values {
 		if index > 0 {
