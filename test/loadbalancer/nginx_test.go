@@ -25,16 +25,19 @@ const nginxConfig = `daemon off; master_process off; pid nginx.pid; events {}
 http {
 	access_log off;
 	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
-	upstream gateways { server %[1]s max_fails=0; server %[1]s max_fails=0; }
+	upstream gateways { server %[1]s max_fails=0; server %[4]s max_fails=0; }
 	server {
 		listen unix:%[2]s;
 		%[3]s
-		location / { proxy_pass http://gateways; }
 	}
 }`
 
 // startNginx runs nginx with the documented settings, and with gatewayAddress as both of its servers.
 func startNginx(t *testing.T, gatewayAddress string) (http.RoundTripper, error) {
+	return startNginxWithServers(t, gatewayAddress, gatewayAddress)
+}
+
+func startNginxWithServers(t *testing.T, firstAddress, secondAddress string) (http.RoundTripper, error) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		t.Skip(err)
 	}
@@ -42,10 +45,13 @@ func startNginx(t *testing.T, gatewayAddress string) (http.RoundTripper, error) 
 	if err != nil {
 		return nil, err
 	}
-	settings := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(guide)[1]
+	var settings []byte
+	for _, block := range regexp.MustCompile("(?s)```nginx(.*?)```").FindAllSubmatch(guide, -1) {
+		settings = append(settings, block[1]...)
+	}
 	directory := t.TempDir()
 	configPath, socketPath := filepath.Join(directory, "nginx.conf"), filepath.Join(directory, "socket")
-	if err := os.WriteFile(configPath, fmt.Appendf(nil, nginxConfig, gatewayAddress, socketPath, settings), 0o600); err != nil {
+	if err := os.WriteFile(configPath, fmt.Appendf(nil, nginxConfig, firstAddress, socketPath, settings, secondAddress), 0o600); err != nil {
 		return nil, err
 	}
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", configPath, "-e", "stderr")
@@ -82,6 +88,29 @@ func TestNginxRepeatsNoWrite(t *testing.T) {
 		response.Body.Close()
 		if actual := requestCount.Swap(0); actual != 1 {
 			t.Errorf("nginx sent the %s %d times, expected once", method, actual)
+		}
+	}
+}
+
+func TestNginxFailsNoReadWithAStoppedGateway(t *testing.T) {
+	const target = "/photos/a//b/../%2Fc%20d?versionId=null"
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Request-Line", request.Method+" "+request.Host+request.RequestURI)
+	}))
+	defer gateway.Close()
+	transport, err := startNginxWithServers(t, "unix:"+filepath.Join(t.TempDir(), "absent"), gateway.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, method := range []string{http.MethodGet, http.MethodGet, http.MethodHead, http.MethodHead} {
+		response, err := transport.RoundTrip(httptest.NewRequest(method, "http://localhost"+target, nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		actual, expected := response.Header.Get("Request-Line"), method+" localhost"+target
+		if response.StatusCode != http.StatusOK || actual != expected {
+			t.Errorf("the status is %d and the gateway received %q, expected 200 and %q", response.StatusCode, actual, expected)
 		}
 	}
 }
