@@ -42,7 +42,10 @@ func TestReplicaWithAWrongRowRefusesNoWrite(t *testing.T) {
 			_, _, err := f.client.DeleteVersion(f.ctx, key, epoch, makeObject(1).Selector(), index.Conditions{})
 			return err
 		},
-		"tags": func(f *fixture) error { return f.client.SetTags(f.ctx, key, epoch, nil, []*clusterpb.Tag{{Key: "a"}}) },
+		"tags": func(f *fixture) error {
+			_, err := f.client.SetTags(f.ctx, key, epoch, nil, []*clusterpb.Tag{{Key: "a"}})
+			return err
+		},
 		"relocation": func(f *fixture) error {
 			return f.client.Relocate(f.ctx, key, epoch, &indexpb.Relocation{OldLocators: makeObject(1).Locators, NewLocator: makeLocator(9)})
 		},

@@ -53,9 +53,10 @@ func (c *Client) RestoreVersion(ctx context.Context, key Key, epoch uint64, vers
 
 // SetTags replaces the tags of a version, or of the current one if selector is nil. It fails with
 // ErrNotFound, also for a delete marker.
-func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, tags []*clusterpb.Tag) error {
-	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_SET_TAGS, Arguments: &indexpb.Arguments{Selector: selector, Tags: tags}})
-	return err
+// It returns the version that it changed, or nil if the result does not name it; see Details.TaggedVersion.
+func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, tags []*clusterpb.Tag) (*indexpb.VersionSelector, error) {
+	result, err := c.commitMutation(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_SET_TAGS, Arguments: &indexpb.Arguments{Selector: selector, Tags: tags}})
+	return result.GetDetails().GetTaggedVersion(), err
 }
 
 // ExpireVersion applies expiry to a version that ListVersions returned. marker is as in PutDeleteMarker for

@@ -138,7 +138,8 @@ func TestExpiryDeletesOnlyWhatItExamined(t *testing.T) {
 		f.configureBucket(1, versioningEnabled)
 		f.put("m", 1)
 		examined := f.listKeyVersions("m")[0]
-		f.expectSuccess(f.client.SetTags(f.ctx, makeKey("m"), epoch, nil, []*clusterpb.Tag{{Key: "keep"}}))
+		_, taggingErr := f.client.SetTags(f.ctx, makeKey("m"), epoch, nil, []*clusterpb.Tag{{Key: "keep"}})
+		f.expectSuccess(taggingErr)
 		expire(indexpb.Expiry_CURRENT_VERSION, examined, index.ErrConditionFailed)
 		examined = f.listKeyVersions("m")[0]
 		f.put("m", 2)

@@ -34,14 +34,20 @@ func FormatVersionID(versionID uint64) string {
 // toSelector returns nil for the current version.
 func (a Address) toSelector() *indexpb.VersionSelector { return indexpb.ParseVersionID(a.VersionID) }
 
-// SetTags replaces the tags of a version.
-func (s *Store) SetTags(ctx context.Context, address Address, tags []*clusterpb.Tag) error {
+// SetTags replaces the tags of a version. It returns that version's ID, which is empty if neither address nor the index names it.
+func (s *Store) SetTags(ctx context.Context, address Address, tags []*clusterpb.Tag) (string, error) {
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
-		return err
+		return "", err
 	}
-	return s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
-		return nil, s.config.Index.SetTags(ctx, address.toKey(), epoch, address.toSelector(), tags)
+	versionID := address.VersionID
+	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		tagged, err := s.config.Index.SetTags(ctx, address.toKey(), epoch, address.toSelector(), tags)
+		if tagged != nil {
+			versionID = (&indexpb.Object{VersionId: tagged.VersionId, HasVersionId: tagged.HasVersionId}).FormatVersionID()
+		}
+		return nil, err
 	})
+	return versionID, err
 }
 
 // A version marker is a version ID, optionally followed by markerSeparator and the version's number.

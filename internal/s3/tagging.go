@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/object"
 )
 
 var taggingSchema = xmlSchema{"Tagging": "TagSet", "TagSet": "Tag*", "Tag": "Key Value"}
@@ -134,11 +135,13 @@ func (r *request) storeObjectTags(tags []*clusterpb.Tag, status int) error {
 	if address.VersionID != "" && isScoped(r.accessKey) {
 		return errScopedKey // A tag can make a rule expire the version.
 	}
-	if err := r.store.SetTags(r.ctx, address, tags); err != nil {
+	versionID, err := r.store.SetTags(r.ctx, address, tags)
+	if err != nil {
 		return translateAbsentVersion(err, address)
 	}
-	if address.VersionID != "" {
-		r.setHeader("x-amz-version-id", address.VersionID)
+	isUnversioned := address.VersionID == "" && versionID == object.NullVersionID && !r.isBucketVersioned()
+	if versionID != "" && !isUnversioned {
+		r.setHeader("x-amz-version-id", versionID)
 	}
 	return r.writeEmpty(status)
 }

@@ -51,7 +51,8 @@ func writeVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
 		bucket.Tags = tags
 	}))
 	putVersion(editedKey, 5000)
-	requireNoError(t, gateway.Store.SetTags(t.Context(), putVersion(editedKey, 6000), tags))
+	_, taggingErr := gateway.Store.SetTags(t.Context(), putVersion(editedKey, 6000), tags)
+	requireNoError(t, taggingErr)
 	requireNoError(t, gateway.Store.Delete(t.Context(), putVersion(deletedKey, 7000), object.Conditions{}))
 
 	changeSettings(t, cluster, map[string]string{"extent_max_age": "30s", "epoch_interval": "5s", "collection_interval": "1s", "repack_age": "1s"})

@@ -58,7 +58,10 @@ func TestRewritesOfLargeRowsLeaveNoGapInTheLog(t *testing.T) {
 			name   string
 			change func(index.Key) error
 		}{
-			{"tagging", func(key index.Key) error { return client.SetTags(t.Context(), key, readEpoch(), nil, nil) }},
+			{"tagging", func(key index.Key) error {
+				_, err := client.SetTags(t.Context(), key, readEpoch(), nil, nil)
+				return err
+			}},
 			{"overwrite", overwrite},
 			{"promotion", func(key index.Key) error { return deleteVersion(key, 2) }},
 			{"purge", func(key index.Key) error { return deleteVersion(key, 1) }},

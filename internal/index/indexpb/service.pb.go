@@ -1608,6 +1608,7 @@ type Details struct {
 	Configuration          *BucketConfiguration `protobuf:"bytes,80,opt,name=configuration,proto3" json:"configuration,omitempty"`                                                            // See Read.includes_configuration.
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
 	HasUploads             bool                 `protobuf:"varint,70,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`                                               // FINISH_BUCKET_DELETION has stopped at its upload_row_limit.
+	TaggedVersion          *VersionSelector     `protobuf:"bytes,22,opt,name=tagged_version,json=taggedVersion,proto3" json:"tagged_version,omitempty"`                                       // SET_TAGS. Absent from the result of a repeated mutation, and from that of release 0.4.0.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1752,6 +1753,13 @@ func (x *Details) GetHasUploads() bool {
 		return x.HasUploads
 	}
 	return false
+}
+
+func (x *Details) GetTaggedVersion() *VersionSelector {
+	if x != nil {
+		return x.TaggedVersion
+	}
+	return nil
 }
 
 // ListedVersion is a version or, if object is absent, a common prefix.
@@ -2915,7 +2923,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\"\n" +
 	"\rtime_floor_ms\x18\x05 \x01(\x03R\vtimeFloorMs\x123\n" +
 	"\x15configuration_version\x18\x06 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\x9f\x06\n" +
+	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xe7\x06\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2937,7 +2945,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\rconfiguration\x18P \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12>\n" +
 	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12\x1f\n" +
 	"\vhas_uploads\x18F \x01(\bR\n" +
-	"hasUploadsB\x1c\n" +
+	"hasUploads\x12F\n" +
+	"\x0etagged_version\x18\x16 \x01(\v2\x1f.tristore.index.VersionSelectorR\rtaggedVersionB\x1c\n" +
 	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
@@ -3152,26 +3161,27 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	24, // 31: tristore.index.Details.route:type_name -> tristore.index.Route
 	19, // 32: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
 	37, // 33: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
-	41, // 34: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	39, // 35: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	34, // 36: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	39, // 37: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	17, // 38: tristore.index.Response.results:type_name -> tristore.index.Result
-	24, // 39: tristore.index.Response.routes:type_name -> tristore.index.Route
-	23, // 40: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 41: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	28, // 42: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	24, // 43: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	30, // 44: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	29, // 45: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 46: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // 47: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	33, // 48: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	8,  // 34: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
+	41, // 35: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	39, // 36: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 37: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	39, // 38: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 39: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 40: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 41: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 42: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	28, // 43: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 44: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	30, // 45: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 46: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 47: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	30, // 48: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 49: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

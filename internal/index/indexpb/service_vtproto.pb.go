@@ -420,6 +420,7 @@ func (m *Details) CloneVT() *Details {
 	r.HasProvisionalTime = m.HasProvisionalTime
 	r.Configuration = m.Configuration.CloneVT()
 	r.HasUploads = m.HasUploads
+	r.TaggedVersion = m.TaggedVersion.CloneVT()
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1528,6 +1529,9 @@ func (this *Details) EqualVT(that *Details) bool {
 		}
 	}
 	if p, q := this.NextBelowVersionNumber, that.NextBelowVersionNumber; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.TaggedVersion.EqualVT(that.TaggedVersion) {
 		return false
 	}
 	if this.HasUploads != that.HasUploads {
@@ -3280,6 +3284,18 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.TaggedVersion != nil {
+		size, err := m.TaggedVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.NextBelowVersionNumber != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NextBelowVersionNumber))
 		i--
@@ -4854,6 +4870,10 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if m.NextBelowVersionNumber != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.NextBelowVersionNumber))
+	}
+	if m.TaggedVersion != nil {
+		l = m.TaggedVersion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasUploads {
 		n += 3
@@ -8420,6 +8440,42 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NextBelowVersionNumber = &v
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaggedVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TaggedVersion == nil {
+				m.TaggedVersion = &VersionSelector{}
+			}
+			if err := m.TaggedVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUploads", wireType)

@@ -197,6 +197,7 @@ func (c *change) setTags() (indexpb.Status, error) {
 	if version == nil || version.IsDeleteMarker || err != nil {
 		return indexpb.Status_NOT_FOUND, err
 	}
+	c.result.Details = &indexpb.Details{TaggedVersion: version.Selector()}
 	version.Tags = c.mutation.Arguments.GetTags()
 	version.MetadataVersionId++
 	if isInHistory {
