@@ -113,6 +113,8 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		{"2GiB", "2MiB", "memory_limit is 2MiB"},
 		{`name = "west0"`, `name = "West1"`, `both use the name "west1"`},
 		{`name = "west0"`, `name = "../x"`, `nodes[0].name is "../x"`},
+		{`name = "west0"`, "name = 'w {1...3}'\nmachine = 'm{1...2}'", `nodes[0].name is "w 1"`},
+		{`name = "west0"`, "machine = 'm{1...2}'", `nodes[0].name is ""`},
 		{`name = "west0"`, `name = "ca"`, "reserved"},
 		{`site = "west"`, `site = "West"`, "4 sites"},
 		{`site = "west"`, `site = "east"`, `site "west" has 2 nodes with the index role`},

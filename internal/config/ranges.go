@@ -66,6 +66,9 @@ func (n Node) expand() ([]Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)
 	}
+	if err := validateName("name", names[0]); err != nil {
+		return nil, err
+	}
 	drives, err := expandDrives(n.Drives)
 	if err != nil {
 		return nil, fmt.Errorf("drives: %w", err)

@@ -39,9 +39,16 @@ func (v *validator) claim(resource, user string) {
 }
 
 func (v *validator) checkName(key, name string) {
-	if !namePattern.MatchString(name) {
-		v.report("%s is %q, expected letters, digits, '.', '_' and '-', starting with a letter or digit", key, name)
+	if err := validateName(key, name); err != nil {
+		v.problems = append(v.problems, err)
 	}
+}
+
+func validateName(key, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s is %q, expected letters, digits, '.', '_' and '-', starting with a letter or digit", key, name)
+	}
+	return nil
 }
 
 // checkPath refuses what a shell would expand or split, and the node would take literally.
