@@ -6,14 +6,14 @@ groups:
     rules:
       - alert: TristoreControlUnavailable
         expr: absent(tristore_control_leader == 1)
-        for: 1m
+        for: 45s
         labels: { severity: critical }
         annotations:
           summary: No node is the control leader.
           remedy: Restore five of the nine control voters.
       - alert: TristoreHealthUnknown
         expr: absent(tristore_cluster_findings) or absent(tristore_cluster_live_voters)
-        for: 1m
+        for: 45s
         labels: { severity: critical }
         annotations:
           summary: No scraped node exports the cluster's health.
@@ -21,7 +21,7 @@ groups:
       # The two rules for findings cover every ID that has no rule of its own.
       - alert: TristoreCriticalFinding
         expr: max by (id) (tristore_cluster_findings{severity="critical", id!~"DATA_UNREADABLE|MARGIN_EXHAUSTED|NO_WRITABLE_GROUP"}) > 0
-        for: 1m
+        for: 45s
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.id }} affects {{ $value }} components."
@@ -34,7 +34,7 @@ groups:
           remedy: Stop nothing, and bring offline nodes and drives back.
       - alert: TristoreNoWritableGroup
         expr: max(tristore_cluster_writable_groups) == 0
-        for: 1m
+        for: 45s
         labels: { severity: critical }
         annotations:
           summary: No placement group accepts writes.
@@ -59,7 +59,7 @@ groups:
           remedy: Run "tristore admin health", keep the nodes' logs and index drives, and check their memory.
       - alert: TristoreSiteDark
         expr: max by (site) (tristore_cluster_site_dark) == 1
-        for: 1m
+        for: 45s
         labels: { severity: critical }
         annotations:
           summary: Most nodes of site {{ $labels.site }} are down.

@@ -44,3 +44,12 @@ func TestUnitLetsJournaldKeepTheLinesOfAMassDeletion(t *testing.T) {
 		t.Errorf("the unit allows %d lines in %v (error %v), expected at least %d per second", lineCount, interval, err, minLinesPerSecond)
 	}
 }
+
+func TestExampleConfigurationAlertsOnALostSiteWithinAMinute(t *testing.T) {
+	const guidePath = "../../docs/monitoring.md"
+	delay := findLongestDuration(t, guidePath, `scrape_interval: (\w+)`) + findLongestDuration(t, guidePath, `evaluation_interval: (\w+)`) +
+		findLongestDuration(t, "../../deploy/alerts.yml", `alert: Tristore(?:SiteDark|CriticalFinding)\n.*\n +for: (\w+)`)
+	if delay > time.Minute {
+		t.Errorf("Prometheus delays the alert by up to %v, expected at most 1m", delay)
+	}
+}
