@@ -139,6 +139,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [With the documented settings, nginx cut large downloads and delayed uploads](bug-nginx-buffering-breaks-transfers.md)
 - [With the documented settings, nginx could not return a stored object](bug-nginx-cannot-return-object.md)
 - [With the documented settings, nginx repeated writes](bug-nginx-repeats-writes.md)
+- [Ordinary requests and the example deployment failed in small ways](bug-client-and-deployment-defaults.md)
 - [nginx withheld the early response of a long copy](bug-nginx-withheld-copy-keepalive.md)
 - [Each overwrite in a suspended bucket restarted a noncurrent version's age](bug-noncurrent-age-restarts.md)
 - [A 304 ignored the `response-*` overrides](bug-not-modified-ignored-overrides.md)
