@@ -157,7 +157,7 @@ Only a quorum of exactly five stops, if three of its voters were absent until th
 | Who knows that a witness has kept running? | The witness: release 0.4.0 would not say, and one that had restarted could learn the counter from a store that is itself restored. | The store records the witnesses' run IDs, and only while it is current. |
 | When does a store pin? | Always: with eight pins it needs five peers, and a site plus a drive leaves four. | While it hears four or five. |
 | How is the promise kept? | A lease alone: the store would commit with the returning site for the second until the others time out. | It ignores the Raft messages of a returning peer until its pinned witnesses have reported a counter from after the change. |
-| What does it ignore? | Whole envelopes: a store whose pinned witnesses were replaced while it was down would never notice. | Only Raft messages. Five live peers besides four silent pins show such a replacement. |
+| What does it ignore? | Whole envelopes: a store whose pinned witnesses were replaced while it was down would never notice. | Only Raft messages. Five live voters besides four silent pins show such a replacement. At first any five peers did: a former voter that returned with its site then let two voters commit unwitnessed, and their restore lost the write (`TestFormerVoterReleasesNoPins`). |
 
 The record of absent peers stays. It makes the restore of a site and a machine safe unless the copies are from the very moment of a failure. The two rules by which a majority of the present voters sufficed are gone, and so are the [birth times](bug-copied-files-were-proved.md).
 

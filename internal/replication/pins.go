@@ -124,8 +124,19 @@ func (h *Host) isPinSetReleased(set *pinSet) bool {
 			unawareCount++
 		}
 	}
-	// A group has only four voters besides the store and four silent witnesses, so further peers have replaced those.
-	return !proof.IsHiddenFrom(unawareCount) || h.isHiddenFrom(set) && len(h.listFollowingPeers()) > proof.RunningWitnessCount
+	return !proof.IsHiddenFrom(unawareCount) || h.isHiddenFrom(set) && h.hasReplacedWitnesses()
+}
+
+// hasReplacedWitnesses reports whether five voters of every group follow a store whose four pinned witnesses are silent.
+// A group has only four other voters, so one of those witnesses was replaced. A learner or a former voter shows nothing
+// of the kind. The store takes no Raft message, so it learns of new voters from its fork polls.
+func (h *Host) hasReplacedWitnesses() bool {
+	following := h.listFollowingPeers()
+	return len(following) > proof.RunningWitnessCount && !slices.ContainsFunc(h.replicaTable.ordered, func(r *replica) bool {
+		voterNodeIDs := appendVoterNodeIDs(slices.Clone(r.forkPoll.nodeIDs), r.descriptor)
+		followingNodeIDs := slices.DeleteFunc(voterNodeIDs, func(nodeID uint32) bool { return !isPinned(following, nodeID) })
+		return !r.isFrozen && len(followingNodeIDs) <= proof.RunningWitnessCount
+	})
 }
 
 func (h *Host) isHiddenFrom(set *pinSet) bool {

@@ -143,3 +143,35 @@ func restartTwoVotersAfterAChangeOfVoters(t *testing.T, delay time.Duration) {
 func TestFormerVoterStopsPreventingPins(t *testing.T) {
 	restartTwoVotersAfterAChangeOfVoters(t, 25*time.Second)
 }
+
+// Node 3 was replaced by node 12 and returns with site 2. It is a fifth peer of nodes 1 and 4, but has replaced no witness.
+func TestFormerVoterReleasesNoPins(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
+		c.Crash(3)
+		c.setDesiredVoters(1, 2, 4, 5, 6, 7, 8, 9, 12)
+		c.put("key", "old")
+		time.Sleep(10 * evidenceDelay)
+		requireEqual(t, "node 12 is a voter", slices.Contains(c.getStatus(1, rootGroupID).Descriptor.VoterNodeIDs(), 12), true)
+		c.Network.Partition([]uint32{3, 6, 9, 12}, listNodesOfSites(0, 1))
+		time.Sleep(evidenceDelay)
+		c.partitionAndDiscard([]uint32{1, 4, 3, 6, 9, 12}, []uint32{7, 2, 5, 8})
+		copies := c.copyDisks(1, 4)
+		c.Start(3)
+		expected := "old"
+		for range 200 {
+			time.Sleep(50 * time.Millisecond)
+			for _, nodeID := range []uint32{1, 4, 6, 9, 12} {
+				if _, err := proposeCommand(t.Context(), c.Host(nodeID), rootGroupID, "key=new"); err == nil {
+					expected = "new"
+				}
+			}
+		}
+		c.Crash(1, 4, 3, 6, 9, 12)
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		c.partitionAndDiscard(nil, nil)
+		c.Start(1, 4)
+		c.requireValue("key", expected)
+	})
+}
