@@ -50,6 +50,21 @@ A commit that a follower answers would close that too.
 And the hedge delay followed the latency of the winning request. On saturated links that stayed low, every check went to all peers, and the range fell
 to between 0 and 950 PUT/s. It now follows the whole wait.
 
+## Slow peers
+
+Following the whole wait had a defect of its own. A late peer only became the last choice in its site, so with both local peers slow, every check waited
+for three hedge delays. That wait raised the average, and the average raised the delay, until no check reached another site before its timeout.
+On real processes with both index drives frozen, GETs and conditional PUTs stalled for 6.3 s, and in 0.4.0 for at most 0.2 s.
+
+| Virtual time, syncs of 2 s, median of a conditional PUT and a GET | Every 0.1 s | Every 6 s |
+| --- | --- | --- |
+| Before | 6 s | 3 s |
+| A peer with an overdue request ranks after other sites | 8 ms | Rising to 1 s |
+| The hedge delay is also limited to 160 ms | 8 ms | 488 ms |
+
+With both changes, the slowest request beside the frozen drives took 82 ms. Ranking a late peer after other sites for a fixed time was rejected:
+two brief stalls would then add a round trip between sites to every read for seconds.
+
 ## Cost
 
 Virtual time, 20 ms between sites, a gateway and a leader in different sites, means of 200 operations on an idle range:

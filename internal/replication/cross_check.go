@@ -39,8 +39,8 @@ type CrossChecker struct {
 	method CrossCheckMethod
 	// digestResults returns the digest of the result of each query in view.
 	digestResults func(view *View, queries [][]byte) ([]uint64, error)
-	// failureTimes has the time.Time, by node ID, at which a peer last failed or was late.
-	failureTimes sync.Map
+	// histories has the *peerHistory by node ID.
+	histories sync.Map
 	// averageLatency is that of the answered requests, in nanoseconds.
 	averageLatency atomic.Int64
 }

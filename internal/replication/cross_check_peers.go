@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
@@ -17,10 +18,49 @@ const (
 	hedgeLatencyFactor = 4
 	// minHedgeDelay leaves a secondary follower the time to receive its deferred entries.
 	minHedgeDelay = secondaryInterval + 12*time.Millisecond
+	// maxHedgeDelay lets a check pass both peers of its site within one attempt of a client. The average latency includes
+	// the hedge delays, so without a limit it would grow for as long as the first peer is late.
+	maxHedgeDelay = 4 * minHedgeDelay
 	// peerFailureRetention is how long a peer that has failed is the last choice in its site.
 	peerFailureRetention = 5 * time.Second
 	crossCheckTimeout    = 5 * time.Second
 )
+
+// peerHistory is what a CrossChecker has observed of one peer.
+type peerHistory struct {
+	// failureTime is when the peer last failed or was late.
+	failureTime atomic.Pointer[time.Time]
+	// overdueCount is the number of late requests that are still in flight.
+	overdueCount atomic.Int32
+}
+
+func (c *CrossChecker) findHistory(nodeID uint32) *peerHistory {
+	history, found := c.histories.Load(nodeID)
+	if !found {
+		history, _ = c.histories.LoadOrStore(nodeID, new(peerHistory))
+	}
+	return history.(*peerHistory)
+}
+
+// peerRequest counts as overdue from markOverdue until finish, which can run concurrently.
+type peerRequest struct {
+	history *peerHistory
+	// isClaimed is set by the first of the two calls.
+	isClaimed atomic.Bool
+}
+
+func (r *peerRequest) markOverdue() {
+	if !r.isClaimed.Swap(true) {
+		r.history.overdueCount.Add(1)
+		r.history.failureTime.Store(new(time.Now()))
+	}
+}
+
+func (r *peerRequest) finish() {
+	if r.isClaimed.Swap(true) {
+		r.history.overdueCount.Add(-1)
+	}
+}
 
 // askPeers returns the first answer to request from another replica that is not on one of excludedIDs, and its node.
 func (c *CrossChecker) askPeers(
@@ -34,21 +74,23 @@ func (c *CrossChecker) askPeers(
 	candidates := c.rankPeers(descriptor, excludedIDs)
 	answers := make(chan answer, len(candidates))
 	failures := []error{fmt.Errorf("no other replica of group %d answered at index %d", descriptor.GroupId, request.Applied.Index)}
-	hedgeDelay := max(minHedgeDelay, hedgeLatencyFactor*time.Duration(c.averageLatency.Load()))
+	hedgeDelay := min(max(minHedgeDelay, hedgeLatencyFactor*time.Duration(c.averageLatency.Load())), maxHedgeDelay)
 	startTime := time.Now()
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
-	var lastID uint32
+	var lastRequest *peerRequest
 	for pendingCount := 0; pendingCount+len(candidates) > 0; {
 		if len(candidates) > 0 {
 			nodeID := candidates[0].NodeId
+			sent := &peerRequest{history: c.findHistory(nodeID)}
 			request.StoreId = candidates[0].StoreId
 			c.method.CallAsync(c.host.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, crossCheckTimeout,
 				func(response *pb.CrossCheckResponse, _ rpc.Payload, err error) {
+					sent.finish()
 					answers <- answer{nodeID, response, err}
 				})
 			candidates = candidates[1:]
-			lastID = nodeID
+			lastRequest = sent
 			pendingCount++
 			hedgeTimer.Reset(hedgeDelay)
 		}
@@ -60,11 +102,12 @@ func (c *CrossChecker) askPeers(
 			}
 			pendingCount--
 			failures = append(failures, received.err)
-			c.failureTimes.Store(received.nodeID, time.Now())
+			c.findHistory(received.nodeID).failureTime.Store(new(time.Now()))
 		case <-hedgeTimer.C:
 			hedgeDelay *= 2
-			c.failureTimes.Store(lastID, time.Now())
+			lastRequest.markOverdue()
 		case <-ctx.Done():
+			lastRequest.markOverdue()
 			return nil, 0, errors.Join(append(failures, ctx.Err())...)
 		}
 	}
@@ -74,7 +117,7 @@ func (c *CrossChecker) askPeers(
 // rankPeers returns the other replicas in the order in which they are asked: responsive ones in this site, responsive
 // ones in other sites, and then the rest. Among equals, each store starts with the next higher node ID, which spreads the work.
 func (c *CrossChecker) rankPeers(descriptor *Descriptor, excludedIDs []uint32) []*pb.Replica {
-	const remoteFollowerPenalty, recentFailurePenalty, otherSitePenalty, silencePenalty = 1, 2, 4, 8
+	const remoteFollowerPenalty, recentFailurePenalty, otherSitePenalty, overduePenalty, silencePenalty = 1, 2, 4, 8, 16
 	type rankedPeer struct {
 		*pb.Replica
 		penalty int
@@ -88,8 +131,12 @@ func (c *CrossChecker) rankPeers(descriptor *Descriptor, excludedIDs []uint32) [
 			continue
 		}
 		peer := rankedPeer{Replica: member}
-		if failureTime, found := c.failureTimes.Load(member.NodeId); found && time.Since(failureTime.(time.Time)) < peerFailureRetention {
+		history := c.findHistory(member.NodeId)
+		if failureTime := history.failureTime.Load(); failureTime != nil && time.Since(*failureTime) < peerFailureRetention {
 			peer.penalty += recentFailurePenalty
+		}
+		if history.overdueCount.Load() > 0 {
+			peer.penalty += overduePenalty
 		}
 		if ownIndex < 0 || member.Site != descriptor.Replicas[ownIndex].Site {
 			peer.penalty += otherSitePenalty
