@@ -103,6 +103,9 @@ confirmed its leader's 404 in 20 of 20 runs. A move is worse, because all nine n
 | Every copy is unverified until a consistency check | It can deadlock: the check needs a commit, which can depend on a snapshot from the copy. |
 | **A learner is unverified, and is not promoted, until a check. A voter only requests one.** | Built from the first comparison of old rows, with no new message or format. No quorum depends on a learner. |
 
+At first, only reads required a verified peer. An uncompared learner still applies entries, so it confirmed its leader's wrong result of an `If-None-Match` PUT,
+which the voters had refused: `TestUncomparedLearnerConfirmsNoConditionalPut` failed 3 of 3 runs. An unverified replica now confirms no write either.
+
 A copy of a new group's first state is exempt. With a check one second after every bootstrap, `TestActiveGroupFailsOverInFewRoundTrips` failed 18 of 100 runs,
 probably because the check's entry coincided with the failure.
 

@@ -1,6 +1,8 @@
 package index_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -84,5 +86,28 @@ func TestLeaderWithoutAPeerInItsSiteConfirmsWrites(t *testing.T) {
 		f.Crash(5, 8, 4, 7)
 		time.Sleep(5 * time.Second)
 		f.expectError(f.putIf("key", index.Conditions{IfAbsent: true}), index.ErrConditionFailed)
+	})
+}
+
+// The learner has a copy of the leader's wrong rows, and is the peer that the leader asks first.
+// It remains uncompared, because the five voters have no majority of equal rows.
+func TestUncomparedLearnerConfirmsNoConditionalPut(t *testing.T) {
+	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
+		rangeID := f.locate("key").RangeId
+		f.Crash(3, 6, 9)
+		f.loseRows(remoteLeaderID)
+		f.Wipe(5)
+		f.Start(5)
+		f.WaitUntil("the learner has its snapshot", func() bool {
+			status, _ := f.Server(5).Host().Status(rangeID)
+			return status.AppliedIndex > 0
+		})
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_, err := f.client.Put(ctx, makeKey("key"), epoch, makeObject(2), index.Conditions{IfAbsent: true})
+		if !errors.Is(err, index.ErrConditionFailed) && !errors.Is(err, index.ErrOutcomeUnknown) {
+			f.t.Errorf("the PUT returned %v, expected %v or %v", err, index.ErrConditionFailed, index.ErrOutcomeUnknown)
+		}
 	})
 }

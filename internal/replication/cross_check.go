@@ -191,6 +191,10 @@ func (c *CrossChecker) handleRequest(ctx context.Context, request *pb.CrossCheck
 		return nil, err
 	}
 	if request.EntryIndex != 0 {
+		// An unverified replica applies entries too, and its rows can be a copy of the proposer's.
+		if status, _ := c.host.Status(request.GroupId); !status.IsVerified {
+			return nil, fmt.Errorf("the replica of group %d is unverified", request.GroupId)
+		}
 		outcomes, err := c.host.outcomes.find(entryKey{request.GroupId, request.EntryIndex})
 		return &pb.CrossCheckResponse{HasOutcome: slices.Contains(outcomes, request.Outcome)}, err
 	}
