@@ -65,6 +65,9 @@ On real processes with both index drives frozen, GETs and conditional PUTs stall
 With both changes, the slowest request beside the frozen drives took 82 ms. Ranking a late peer after other sites for a fixed time was rejected:
 two brief stalls would then add a round trip between sites to every read for seconds.
 
+In a versioned bucket, where every PUT is checked, the saturated links of `TestGrowingCommitLatencyIsRefused` carried 1,029 to 1,038 PUT/s with 20 ms between sites, and 898 to 903 before.
+With 350 ms between sites, the changes cost throughput: 634 to 868 PUT/s in four runs, against 825 to 883 in three.
+
 ## Cost
 
 Virtual time, 20 ms between sites, a gateway and a leader in different sites, means of 200 operations on an idle range:
