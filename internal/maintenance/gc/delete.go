@@ -51,9 +51,14 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
-	// Until then, the newest recovery point may have the extent as sealed, or lack the relocation of its records.
-	period := max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)
+	period := extendQuarantinePeriod(state.QuarantinePeriod)
 	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period, state.ClockHistory), nil
+}
+
+// extendQuarantinePeriod covers the time in which the newest recovery point may have the extent as sealed, or lack the
+// relocation of its records.
+func extendQuarantinePeriod(period time.Duration) time.Duration {
+	return max(period, cluster.MaxRecoveryPointAge)
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.

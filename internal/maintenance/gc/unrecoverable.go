@@ -21,7 +21,7 @@ const (
 	searchPageSize = 16384
 	// maxSearchedExtents bounds the extent IDs that each of those requests carries.
 	maxSearchedExtents = 16384
-	// searchPauseFactor times the duration of a search separates it from the next one, unless a new extent needs that.
+	// searchPauseFactor times the duration of a search separates it from the next one, unless hasUnsearchedExtent.
 	searchPauseFactor = 4
 	// maxPageDuration is the most that one page adds to that duration. A page takes about 50 ms; a search that took much
 	// longer has waited for a fault to end, which put no load on the index.
@@ -63,14 +63,19 @@ func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
 	return err
 }
 
-// hasUnsearchedExtent reports an extent that was marked since the last search began. It waits for no pause, because
-// its readable records lack redundancy and health is critical until its search.
+// hasUnsearchedExtent reports an extent that was marked, or whose quarantine has ended, since the last search began.
+// Each happens once for an extent, so neither waits for a pause. Until the first search, its readable records lack
+// redundancy and health is critical. Until the second, its files stay, and each scrub repeats their rebuilds.
 func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	query := cluster.ExtentQuery{GroupIDs: s.Source.Map().ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
+	clusterMap := s.Source.Map()
+	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
 	err = cluster.VisitExtents(ctx, s.Table, query, func(row *clusterpb.Extent) error {
-		found = found || row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && !cluster.IsRecoveryExtent(row.Id) && s.lastRows[row.Id] == nil
+		searched := s.lastRows[row.Id]
+		isNew := row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && searched == nil
+		hasQuarantineEnded := row.State == clusterpb.Extent_QUARANTINED && searched.GetState() != row.State && isSearchDue(row, s.Clock.Now(), clusterMap)
+		found = found || (isNew || hasQuarantineEnded) && !cluster.IsRecoveryExtent(row.Id)
 		return nil
 	})
 	return found, err
@@ -99,7 +104,8 @@ func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clust
 func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) bool {
 	settings := clusterMap.Settings()
 	if row.State == clusterpb.Extent_QUARANTINED {
-		return planAction(row, clusterMap.Header.CollectableEpoch, now, cluster.Duration(settings.QuarantinePeriodMs), clusterMap.Header.ClockHistory) == actionEndQuarantine
+		period := extendQuarantinePeriod(cluster.Duration(settings.QuarantinePeriodMs))
+		return planAction(row, clusterMap.Header.CollectableEpoch, now, period, clusterMap.Header.ClockHistory) == actionEndQuarantine
 	}
 	ageMs := now.UnixMilli() - row.MeasuredMs
 	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs || row.MeasuredMs < clusterMap.ComputeErasureCutoff(now.UnixMilli())
