@@ -20,6 +20,21 @@ By a model that used S3 clients and followed the deployment guide. The systemd d
 
 The unit's `%l` needs systemd 246, according to its release notes. The manual was also wrong about an empty version ID in DeleteObjects, which gets an error entry.
 
+## Bursts of large lifecycle configurations
+
+The limit of 512 KiB was first tried with one request at a time. On nine real nodes with a `memory_limit` of 128 MiB, 64 concurrent
+requests of 513 KB to one gateway, each for another bucket, all failed with 500 or 503. Every node reached 162 to 242 MiB, control
+lost its leader, and 38 configurations were stored although the budget holds 5. With 16 requests the nodes reached 138 to 154 MiB. There were two causes.
+
+- The memory of an XML body was released after parsing, and the budget counts only committed configurations, so every request passed it.
+  A gateway now stores 512 KiB of large configurations at a time, or 1/1024 of its memory. The same burst then stored 5, and
+  the peak was 113 MiB. Spread over nine gateways it stored 9, with 115 MiB: each gateway can still exceed the budget by its share.
+  An exact budget would need the gateway's limit in the command, which the previous release cannot apply.
+- Control did not wait for the buffer of its change log. In virtual time, 32 rows of 500 KB left only 7.5 of their 16 MB in the log.
+  The leader now admits rows above 16 KiB one at a time, once the buffer has no backlog. The first version of the test had 16 rows, and passed without the fix.
+
+`TestBurstOfLifecycleConfigurationsKeepsTheMemoryBudget` and `TestBurstOfLargeBucketRowsLeavesNoGapInTheLog` each fail without their fix.
+
 ## Tests
 
 `TestCreateBucketStoresTags`, `TestTaggingReturnsTheIDOfTheCurrentVersion`, `TestLifecycleConfigurationHasUpTo1000Rules`, `TestInvalidFilesAreRefusedByName`,

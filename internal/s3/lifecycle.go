@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/object"
 )
@@ -23,11 +24,22 @@ const (
 )
 
 func (r *request) putBucketLifecycle() error {
-	root, err := r.readXMLTree(maxLifecycleBytes, "LifecycleConfiguration", lifecycleSchema)
-	if err != nil {
+	var rules []*clusterpb.LifecycleRule
+	var memory *flow.Reservation
+	err := r.readCheckedXML(maxLifecycleBytes, func(document []byte) (err error) {
+		if len(document) > flow.ConnectionBufferBytes {
+			if memory, err = r.memory.lifecycleChanges.Reserve(r.ctx, len(document), true); err != nil {
+				return err
+			}
+		}
+		root, err := parseXMLTree(document, "LifecycleConfiguration", lifecycleSchema)
+		if err != nil {
+			return err
+		}
+		rules, err = parseLifecycleRules(root)
 		return err
-	}
-	rules, err := parseLifecycleRules(root)
+	})
+	defer memory.Release()
 	if err != nil {
 		return err
 	}

@@ -20,10 +20,13 @@ const (
 	deletionBytesPerEntry = 10 << 10
 )
 
-// documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads
-// and deletions, which none holds while it waits for its client.
+// documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads,
+// deletions and lifecycleChanges, which none holds while it waits for its client.
 type documentMemory struct {
 	listReads, listResponses, responses, requestBodies, deletions *flow.MemoryPool
+	// lifecycleChanges counts the XML bytes of the lifecycle configurations that are being parsed or committed. It is
+	// small, because every node receives each of them, and the budget of configurations counts only committed ones.
+	lifecycleChanges *flow.MemoryPool
 }
 
 func newDocumentMemory(memoryLimit int64) documentMemory {
@@ -33,6 +36,8 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
 		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*deletionBytesPerEntry)),
+
+		lifecycleChanges: flow.NewMemoryPool(max(memoryLimit/1024, maxLifecycleBytes)),
 	}
 }
 

@@ -87,7 +87,7 @@ func convertFormTagging(field string) (string, error) {
 }
 
 func (r *request) readTags(maxCount int) ([]*clusterpb.Tag, error) {
-	root, err := r.readXMLTree(maxConfigurationBytes, "Tagging", taggingSchema)
+	root, err := r.readXMLTree("Tagging", taggingSchema)
 	if err != nil {
 		return nil, err
 	}

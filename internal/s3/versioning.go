@@ -50,7 +50,7 @@ func (r *request) getBucketVersioning() error {
 }
 
 func (r *request) putBucketVersioning() error {
-	root, err := r.readXMLTree(maxConfigurationBytes, "VersioningConfiguration", xmlSchema{"VersioningConfiguration": "Status MfaDelete?"})
+	root, err := r.readXMLTree("VersioningConfiguration", xmlSchema{"VersioningConfiguration": "Status MfaDelete?"})
 	if err != nil {
 		return err
 	}

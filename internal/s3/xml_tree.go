@@ -17,9 +17,9 @@ type xmlElement struct {
 // once; with the suffix "?", at most once; with "*", any number of times. Other elements have only text.
 type xmlSchema map[string]string
 
-// readXMLTree reads a configuration document of at most maxBytes, and refuses it unless it conforms to schema.
-func (r *request) readXMLTree(maxBytes int64, rootName string, schema xmlSchema) (root *xmlElement, err error) {
-	err = r.readCheckedXML(maxBytes, func(document []byte) error {
+// readXMLTree reads a configuration document, and refuses it unless it conforms to schema.
+func (r *request) readXMLTree(rootName string, schema xmlSchema) (root *xmlElement, err error) {
+	err = r.readCheckedXML(maxConfigurationBytes, func(document []byte) error {
 		root, err = parseXMLTree(document, rootName, schema)
 		return err
 	})

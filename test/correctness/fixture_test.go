@@ -166,7 +166,11 @@ type response struct {
 
 // sendRequest sends one S3 request. headers holds names and values in turn.
 func (f *fixture) sendRequest(gatewayIndex int, method, key, content string, headers ...string) response {
-	url := "http://" + f.Config.Nodes[gatewayIndex].S3Address + "/" + testcluster.Bucket + "/" + key
+	return f.sendBucketRequest(gatewayIndex, method, testcluster.Bucket, key, content, headers...)
+}
+
+func (f *fixture) sendBucketRequest(gatewayIndex int, method, bucketName, key, content string, headers ...string) response {
+	url := "http://" + f.Config.Nodes[gatewayIndex].S3Address + "/" + bucketName + "/" + key
 	request, err := http.NewRequestWithContext(f.t.Context(), method, url, strings.NewReader(content))
 	requireNoError(f.t, err)
 	for i := 0; i < len(headers); i += 2 {

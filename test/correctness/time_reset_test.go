@@ -166,22 +166,10 @@ func TestTimeRecordsStayOutOfTheChangeLog(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		time.Sleep(15 * time.Second)
 		leaderIndex, _ := f.findLeader(node.ControlStoreDirectory)
-		readLogBytes := func() (byteCount float64) {
-			families, err := f.Node(leaderIndex).Gather()
-			requireNoError(t, err)
-			for _, family := range families {
-				for _, metric := range family.Metric {
-					if family.GetName() == "tristore_backup_log_bytes_total" && metric.Label[0].GetValue() == node.ControlStoreDirectory {
-						byteCount += metric.Counter.GetValue()
-					}
-				}
-			}
-			return byteCount
-		}
-		changeCount, previousBytes := 0, readLogBytes()
+		changeCount, previousBytes := 0, f.readControlLogBytes(leaderIndex)
 		for range 10 {
 			time.Sleep(6 * time.Second)
-			logBytes := readLogBytes()
+			logBytes := f.readControlLogBytes(leaderIndex)
 			if logBytes != previousBytes {
 				changeCount++
 			}

@@ -41,6 +41,9 @@ type leader struct {
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
 
+	// largeChangeToken is full while a large change of a bucket is admitted; see admitBucketChange.
+	largeChangeToken chan struct{}
+
 	membershipWake chan struct{}
 	placementWake  chan struct{}
 	growthWake     chan struct{}
@@ -56,7 +59,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 	l := &leader{
 		Server: s, host: host,
 		membershipWake: make(chan struct{}, 1), placementWake: make(chan struct{}, 1), growthWake: make(chan struct{}, 1),
-		sequenceCheck: sequenceCheck{finished: make(chan struct{})},
+		sequenceCheck: sequenceCheck{finished: make(chan struct{})}, largeChangeToken: make(chan struct{}, 1),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup

@@ -196,7 +196,12 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
 		allocation.GroupIds = l.chooseGroups(allocation)
 	}
+	release, err := l.admitBucketChange(ctx, command.GetChangeMap())
+	if err != nil {
+		return nil, err
+	}
 	result, err := l.propose(ctx, command)
+	release()
 	if err == nil && result.Code == controlpb.Result_OK {
 		l.archiveAccessChange(ctx, command.GetChangeMap())
 	}
