@@ -105,7 +105,7 @@ func TestDeleteObjectsHonorsOrRefusesEachElement(t *testing.T) {
 		deleteWith("<Key>other</Key>").expectError(400, "MalformedXML")
 		deleteWith("<Etag>other</Etag>").expectError(400, "MalformedXML")
 		c.expectContent("key", "key")
-		c.send("PUT", "", "", []byte("<CreateBucketConfiguration><Tags/></CreateBucketConfiguration>")).expectError(501, "NotImplemented")
+		c.send("PUT", "", "", []byte("<CreateBucketConfiguration><Bucket><Type>Directory</Type></Bucket></CreateBucketConfiguration>")).expectError(501, "NotImplemented")
 	})
 }
 
