@@ -1,0 +1,61 @@
+# Checks of the redesigns of 0.5.0
+
+Each redesign went to a model that had not written it. The machine had a load average of 50 to 300 on 32 cores, except for the main job below.
+
+## Finds
+
+Aimed faults found every bug, and the random histories none. Each fix has its own entry, or a section in that of its design.
+
+| Subject | Finds | Outcome |
+| --- | --- | --- |
+| Dates and the cluster time | An SDK adopted an old `Date`. A date that a reset had undone gave a false 304. A new leader's clock jump moved the time forward. | Fixed |
+| Restarts | A former voter released a pin. The voters of a moving range proved other groups. One original disk displaced eight restored stores. Health named no command while a leader remained. | Fixed |
+| | Two voters that restart together during a change of voters wait for an attestation. | Open |
+| Cross-checks | An uncompared learner confirmed a write. Two slow peers in one site stalled reads for 6 s. | Fixed |
+| Recovery | A future time looked like a fork. `undelete` restored other bytes in three cases. | Fixed |
+| Storage | Three regressions at a held cluster version 5. A reclamation ignored a late log. | Fixed |
+| Bucket configurations | Bursts of 512 KiB exceeded `memory_limit`, and the buffer of the change log. | Fixed |
+
+No second model has tested these fixes by aimed faults. The last two histories below include them all.
+
+## Histories
+
+A checker that shares no code with the product read the histories of real processes with 20 ms between sites. Power losses dropped unsynced writes on loop filesystems.
+Each run ended by reading every key without a site and a drive. None had a violation of durability, linearizability or listing.
+
+| Commit | Faults | Requests |
+| --- | --- | --- |
+| `fa2d6caa` | Power loss, kills, a pause, a partition, a lost drive | 31,756 |
+| `fa2d6caa` | Upgrade from 0.4.0, rollback, version 6 | 94,273 |
+| `c61f404c` | 15 kinds, overlapping | 44,808 |
+| `4f5bd2ab` | 12 power losses, splits | 55,544 |
+| `4f5bd2ab` | Faults with 17 moved ranges | 43,447 |
+| `4f5bd2ab` | Upgrade with a power loss while both releases ran | 60,781 |
+| `699d6941` | 10 kinds | 28,836 |
+| `699d6941` | Upgrade, rollback, version 6 | 48,119 |
+
+The checker's rule for `Date` had to change, because a response may now have the `Date` of its `Last-Modified`. While a node of 0.4.0 ran, a few dates still moved by a second.
+Only the eight cold starts without a site needed an attestation. At `c61f404c`, all 305 ceph/s3-tests in scope passed.
+
+## The main job
+
+The README's cluster and load (200 PUT/s, 20 ms between sites) for 20 s, on an idle 32-core machine, in three alternating runs. Every history passed `tristore check`.
+
+| | 0.4.0 | `699d6941` |
+| --- | --- | --- |
+| PUT p50, ms | 83, 83, 83 | 79, 79, 79 |
+| PUT p99, ms | 190, 190, 186 | 182, 178, 182 |
+| PUT p99.9, ms | 227, 227, 223 | 190, 190, 190 |
+| GET p99, ms | 57, 55, 57 | 54, 58, 55 |
+| Server CPU per operation, µs | 9,591, 9,227, 9,601 | 9,310, 9,374, 9,632 |
+
+The saved second commit and the added cross-checks therefore about cancel in CPU time at this rate. The peak rate is unmeasured.
+
+## Untried leads
+
+- Tombstones and the log without control have met only their author's tests and a review. The guards count a written spare log extent as empty until its seal.
+- A false fork remains possible with two elections around a reset of the time.
+- A jump of the monotonic clock of a gateway or an index leader puts time floors ahead until a reset, and no finding names it.
+- Every move or replacement of a voter now scans the range on all replicas. The cost for large stores is unmeasured.
+- On drives of 32 MiB, rebalancing filled a drive to 94 to 98%, against 83% in 0.4.0. Stale heartbeats are the suspected cause.
+- A development cluster reports `SPACE_LOW` once its host's filesystem has under 15% available, which fails every test that waits for a healthy cluster on that filesystem.
