@@ -32,6 +32,10 @@ type Load struct {
 	MaxBytes  int64
 	// HasZipfReads keeps the read distribution of the workload. Otherwise reads are uniform.
 	HasZipfReads bool
+	// Endpoints, if set, receive the requests in place of Nodes.
+	Endpoints []string
+	// Date is that of the keys. The default is the current date.
+	Date time.Time
 }
 
 func (c *Cluster) buildTarget(nodes []devcluster.NodeDescription) bench.Target {
@@ -55,8 +59,13 @@ func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error
 	}
 	specification.SizeScale = load.SizeScale
 	specification.UniformReads = !load.HasZipfReads
+	specification.Date = load.Date
+	target := c.buildTarget(load.Nodes)
+	if load.Endpoints != nil {
+		target.Endpoints = load.Endpoints
+	}
 	return bench.Run(ctx, bench.Config{
-		Target: c.buildTarget(load.Nodes), Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1,
+		Target: target, Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1,
 		MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: clientTimeout, PartSize: partSize, History: &c.history,
 	})
 }
@@ -127,4 +136,10 @@ func ListSmallKeys(sizes map[string]int64) (keys []string) {
 		}
 	}
 	return keys
+}
+
+// CountPuts returns the number of acknowledged PUTs of all sizes.
+func CountPuts(measured *result.Result) float64 {
+	classes := measured.SumSeconds(0, len(measured.Timeline)).Classes
+	return float64(classes[result.SmallPut].Outcomes[history.OK] + classes[result.LargePut].Outcomes[history.OK])
 }

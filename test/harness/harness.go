@@ -1,17 +1,18 @@
-// Package harness has what the measurements on real processes share: a development cluster, a
+// Package harness has what the tests and measurements on real processes share: a development cluster, a
 // connection to its control group, and clients whose history is checked.
 package harness
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,13 +28,6 @@ type Connection struct {
 	// Control reads and changes the control state.
 	Control   *controlclient.Client
 	Transport *rpc.Transport
-}
-
-// Cluster is a running development cluster.
-type Cluster struct {
-	*devcluster.Cluster
-	Connection
-	history bytes.Buffer
 }
 
 // AddFlags defines the flags that set options.
@@ -77,15 +71,27 @@ func WriteConfig(dataDirectory string, file *config.Cluster) error {
 
 // RunCluster starts a cluster, calls scenario and stops the cluster.
 func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*Cluster) error) error {
+	if _, err := os.Stat(filepath.Join(options.DataDirectory, "cluster.toml")); err != nil {
+		file, err := options.BuildConfig()
+		if err != nil {
+			return err
+		}
+		if err := WriteConfig(options.DataDirectory, file); err != nil {
+			return err
+		}
+	}
+	// The file has the settings, so the start needs no admin API, which differs between the versions that are compared.
+	options.Settings = nil
 	startTime := time.Now()
-	processes, err := devcluster.Start(ctx, options)
+	c, err := StartWithOptions(ctx, Options{Options: options})
 	if err != nil {
 		return err
 	}
-	defer processes.Stop()
-	log.Printf("started %d processes in %.1f s", len(processes.Config.Nodes), time.Since(startTime).Seconds())
-	return RunWithConnection(ctx, processes.Config, func(connection Connection) error {
-		return scenario(&Cluster{Cluster: processes, Connection: connection})
+	defer c.Close()
+	log.Printf("started %d processes in %.1f s", len(c.Config.Nodes), time.Since(startTime).Seconds())
+	return RunWithConnection(ctx, c.Config, func(connection Connection) error {
+		c.Connection = connection
+		return scenario(c)
 	})
 }
 
@@ -106,4 +112,25 @@ func RunWithConnection(ctx context.Context, file *config.Cluster, run func(Conne
 		return err
 	}
 	return run(c)
+}
+
+// RunCommand runs a program, and includes its output in the error.
+func RunCommand(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, output)
+	}
+	return nil
+}
+
+// ListSiteNodes returns the nodes of sites.
+func (c *Cluster) ListSiteNodes(sites ...string) []devcluster.NodeDescription {
+	return slices.DeleteFunc(c.Describe().Nodes, func(member devcluster.NodeDescription) bool { return !slices.Contains(sites, member.Site) })
+}
+
+// SignalNodes sends signal to the processes of nodes.
+func (c *Cluster) SignalNodes(nodes []devcluster.NodeDescription, signal syscall.Signal) (err error) {
+	for _, member := range nodes {
+		err = errors.Join(err, c.SignalNode(member.Name, signal))
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,12 +26,7 @@ func SumMetrics(ctx context.Context, nodes []devcluster.NodeDescription) (map[st
 		if err != nil {
 			return nil, fmt.Errorf("read the metrics of %s: %w", member.Name, err)
 		}
-		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			name, text, _ := strings.Cut(lines.Text(), " ")
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				totals[name] += value
-			}
-		}
+		AddMetrics(totals, response.Body)
 		response.Body.Close()
 	}
 	return totals, nil
@@ -52,4 +48,14 @@ func MeasureMetrics(ctx context.Context, nodes []devcluster.NodeDescription, act
 		growth[name] -= initial[name]
 	}
 	return growth, duration, err
+}
+
+// AddMetrics adds the samples of a Prometheus text exposition to totals.
+func AddMetrics(totals map[string]float64, exposition io.Reader) {
+	for lines := bufio.NewScanner(exposition); lines.Scan(); {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			totals[name] += value
+		}
+	}
 }

@@ -1,12 +1,17 @@
 package outage
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
@@ -18,19 +23,27 @@ import (
 )
 
 const (
-	gatewaysPerSite     = 2
-	indexNodesPerSite   = 3
-	storageNodesPerSite = 14
-	drivesPerNode       = 10
+	gatewaysPerSite   = 2
+	indexNodesPerSite = 3
 
 	// The bandwidths are bytes per second in both directions together. That of a gateway excludes its clients.
-	gatewayBandwidth    = 230e6
-	indexBandwidth      = 100e6
-	minStorageBandwidth = 29e6
-	maxStorageBandwidth = 42e6
+	gatewayBandwidth = 230e6
+	indexBandwidth   = 100e6
 
 	// Each machine stalls for an exponentially distributed time, as when its host withholds the processors.
 	meanStallInterval = 500 * time.Millisecond
+)
+
+// storageLayout describes the storage machines.
+type storageLayout struct {
+	nodesPerSite, drivesPerNode int
+	minBandwidth, maxBandwidth  int64
+}
+
+var (
+	faultLayout = storageLayout{nodesPerSite: 14, drivesPerNode: 10, minBandwidth: 29e6, maxBandwidth: 42e6}
+	// starvedLayout has the processes of "measure starved".
+	starvedLayout = storageLayout{nodesPerSite: 9, drivesPerNode: 4, minBandwidth: 90e6, maxBandwidth: 130e6}
 )
 
 type fixture struct {
@@ -38,10 +51,13 @@ type fixture struct {
 	t *testing.T
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, storage storageLayout) *fixture {
+	storage.nodesPerSite = cmp.Or(*storageNodeCount, storage.nodesPerSite)
+	storage.drivesPerNode = cmp.Or(*drivesPerNode, storage.drivesPerNode)
 	options := testcluster.Options{
-		Seed: *seed, NodesPerSite: gatewaysPerSite + indexNodesPerSite + storageNodesPerSite, DrivesPerNode: drivesPerNode,
-		SiteRTT: *siteRTT, LogLevel: slog.LevelError, ModifyConfig: assignRoles,
+		Seed: *seed, NodesPerSite: gatewaysPerSite + indexNodesPerSite + storage.nodesPerSite, DrivesPerNode: storage.drivesPerNode,
+		Settings: map[string]string{"group_width": fmt.Sprint(*groupWidth)},
+		SiteRTT:  *siteRTT, LogLevel: slog.LevelError, ModifyConfig: assignRoles,
 		ModifyEnvironment: func(_ int, environment *node.Environment) {
 			for i, filesystem := range environment.Drives {
 				throttled := drivefs.NewThrottled(filesystem)
@@ -55,15 +71,31 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{testcluster.New(t, options), t}
 	random := rand.New(rand.NewPCG(*seed, 2))
-	f.Network.SetBandwidth(gatewayBandwidth, f.ListNodeIDs(f.listRole(config.RoleGateway)...)...)
-	f.Network.SetBandwidth(indexBandwidth, f.ListNodeIDs(f.listRole(config.RoleIndex)...)...)
+	f.setBandwidth(gatewayBandwidth, f.ListNodeIDs(f.listRole(config.RoleGateway)...)...)
+	f.setBandwidth(indexBandwidth, f.ListNodeIDs(f.listRole(config.RoleIndex)...)...)
 	for _, nodeID := range f.ListNodeIDs(f.listRole(config.RoleStorage)...) {
-		f.Network.SetBandwidth(minStorageBandwidth+random.Int64N(maxStorageBandwidth-minStorageBandwidth), nodeID)
+		f.setBandwidth(storage.minBandwidth+random.Int64N(storage.maxBandwidth-storage.minBandwidth), nodeID)
+	}
+	if *messageCost > 0 {
+		f.chargeStorageMessages()
 	}
 	if *lossPercent > 0 {
 		f.losePackets(random)
 	}
 	return f
+}
+
+func (f *fixture) setBandwidth(bytesPerSecond int64, nodeIDs ...uint32) {
+	f.Network.SetBandwidth(int64(*bandwidthFactor*float64(bytesPerSecond)), nodeIDs...)
+}
+
+// chargeStorageMessages makes each write that a storage machine receives occupy that machine.
+func (f *fixture) chargeStorageMessages() {
+	costs := map[uint32]time.Duration{}
+	for _, nodeID := range f.ListNodeIDs(f.listRole(config.RoleStorage)...) {
+		costs[nodeID] = *messageCost
+	}
+	f.Network.SetServiceTime(func(_, to uint32) time.Duration { return costs[to] })
 }
 
 func (f *fixture) losePackets(random *rand.Rand) {
@@ -107,23 +139,15 @@ func drawExponential(random *rand.Rand, mean time.Duration) time.Duration {
 	return time.Duration(random.ExpFloat64() * float64(mean))
 }
 
-// sumCounters returns the counters and the histograms' sample counts of the running nodes of role.
-func (f *fixture) sumCounters(role config.Role) map[string]float64 {
-	sums := map[string]float64{}
-	for _, index := range f.listRole(role) {
-		running := f.Node(index)
-		if running == nil {
-			continue
-		}
-		families, err := running.Gather()
-		if err != nil {
-			f.t.Error(err)
-		}
-		for _, family := range families {
-			for _, metric := range family.Metric {
-				sums[family.GetName()] += metric.GetCounter().GetValue() + float64(metric.GetHistogram().GetSampleCount())
-			}
+// sumMetrics is harness.SumMetrics for the running nodes.
+func (f *fixture) sumMetrics() map[string]float64 {
+	totals := map[string]float64{}
+	for _, index := range f.ListNodes() {
+		if running := f.Node(index); running != nil {
+			response := httptest.NewRecorder()
+			promhttp.HandlerFor(running, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest("GET", "/", nil))
+			harness.AddMetrics(totals, response.Body)
 		}
 	}
-	return sums
+	return totals
 }

@@ -5,4 +5,8 @@
 // Computation, TLS and TCP's congestion control take no time.
 //
 //	go test ./test/outage -v -fault site
+//
+// It also runs the scenario of "measure starved", on links that the stalls occupy too.
+//
+//	go test ./test/outage -v -run Starved -starved-seconds 60
 package outage

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	rangeCount = 4
-	getsPerPut = 27.0 / 65
+	rangeCount  = 4
+	headsPerPut = 5.0 / 65
+	getsPerPut  = 27.0 / 65
 	// maxGetSize excludes videos. Their reads are not paced, and would occupy the slower links five times too long.
 	maxGetSize = 4 << 20
 	// maxContentOffset is the number of different contents of one size.
@@ -36,6 +37,8 @@ type storedObject struct {
 type load struct {
 	*fixture
 	startTime time.Time
+	// putRate is the PUT/s of each gateway.
+	putRate float64
 	// randomBytes holds the contents of all objects.
 	randomBytes []byte
 	putCount    atomic.Uint64
@@ -46,18 +49,19 @@ type load struct {
 	timeline               []result.Interval
 }
 
-func (f *fixture) newLoad(secondCount int) *load {
+func (f *fixture) newLoad(secondCount int, putRate float64) *load {
 	sizes := workload.PhotoSizes()
-	l := &load{fixture: f, startTime: time.Now(), timeline: make([]result.Interval, secondCount)}
+	l := &load{fixture: f, putRate: putRate, startTime: time.Now(), timeline: make([]result.Interval, secondCount)}
 	l.randomBytes = make([]byte, sizes[len(sizes)-1].Maximum+maxContentOffset)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.randomBytes)
+	l.makeContentsSparse()
 	return l
 }
 
 // runClient sends the requests of one gateway, and waits for them. Only those of a measured gateway must succeed.
 func (l *load) runClient(gatewayIndex int, isMeasured bool) {
 	random := rand.New(rand.NewPCG(*seed, uint64(gatewayIndex)<<32))
-	meanInterval := time.Duration(float64(time.Second) / (*putRate * (1 + getsPerPut)))
+	meanInterval := time.Duration(float64(time.Second) / (l.putRate * (1 + getsPerPut)))
 	var requests sync.WaitGroup
 	for number := 0; time.Since(l.startTime) < time.Duration(len(l.timeline))*time.Second; number++ {
 		kind := history.Get
@@ -73,6 +77,27 @@ func (l *load) runClient(gatewayIndex int, isMeasured bool) {
 			requests.Go(func() { l.sendRequest(gateway.Store, kind, target, isMeasured) })
 		}
 		time.Sleep(drawExponential(random, meanInterval))
+	}
+	requests.Wait()
+}
+
+// makeContentsSparse leaves a few random bytes between long runs of zeros, whose shards take no memory on the simulated drives.
+func (l *load) makeContentsSparse() {
+	const runLength = 256 << 10
+	for run := range slices.Chunk(l.randomBytes, runLength) {
+		clear(run[min(len(run), 8):])
+	}
+}
+
+// runHeadClient sends the HEAD requests of one gateway, and waits for them.
+func (l *load) runHeadClient(gatewayIndex int) {
+	random := rand.New(rand.NewPCG(*seed, uint64(gatewayIndex)<<32+1))
+	var requests sync.WaitGroup
+	for time.Since(l.startTime) < time.Duration(len(l.timeline))*time.Second {
+		if target := l.takeUnreadObject(true, random.Float64()); target.key != "" {
+			requests.Go(func() { l.sendRequest(l.Node(gatewayIndex).Store, history.Head, target, true) })
+		}
+		time.Sleep(drawExponential(random, time.Duration(float64(time.Second)/(l.putRate*headsPerPut))))
 	}
 	requests.Wait()
 }
@@ -108,8 +133,11 @@ func (l *load) takeUnreadObject(isNew bool, fraction float64) storedObject {
 func (l *load) sendRequest(store *object.Store, kind history.Kind, target storedObject, isMeasured bool) {
 	sendTime := time.Now()
 	send := l.getObject
-	if kind == history.Put {
+	switch kind {
+	case history.Put:
 		send = l.putObject
+	case history.Head:
+		send = l.headObject
 	}
 	err := send(store, object.Address{BucketID: l.BucketID, Key: target.key}, target.content)
 	if !isMeasured {
@@ -150,6 +178,14 @@ func (l *load) getObject(store *object.Store, address object.Address, expected [
 	err = store.WriteRange(l.t.Context(), actual, current, 0, current.Size)
 	if err == nil && !bytes.Equal(actual.Bytes(), expected) {
 		return errors.New("object has other content")
+	}
+	return err
+}
+
+func (l *load) headObject(store *object.Store, address object.Address, expected []byte) error {
+	current, err := store.Get(l.t.Context(), address)
+	if err == nil && current.Size != int64(len(expected)) {
+		return fmt.Errorf("object has %d bytes, expected %d", current.Size, len(expected))
 	}
 	return err
 }

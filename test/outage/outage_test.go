@@ -13,8 +13,8 @@ import (
 	"github.com/tristore/tristore/internal/bench/result"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/test/harness"
 )
 
 var (
@@ -26,9 +26,13 @@ var (
 	putRate          = flag.Float64("rate", 300, "PUT/s of each gateway in two sites")
 	siteRTT          = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
 	seekTime         = flag.Duration("seek-time", 2*time.Millisecond, "duration of a drive's read or sync")
+	messageCost      = flag.Duration("message-cost", 0, "processor time of a storage machine for each write that it receives")
 	meanStall        = flag.Duration("mean-stall", 20*time.Millisecond, "mean duration of the stalls that each machine has twice a second")
 	lossPercent      = flag.Float64("loss-percent", 0, "percentage of the writes between sites that wait for a retransmission timeout")
+	bandwidthFactor  = flag.Float64("bandwidth-factor", 1, "factor applied to the bandwidth of every machine")
+	groupWidth       = flag.Int("group-width", 36, "slots of a placement group")
 	seed             = flag.Uint64("seed", 1, "seed of the load, the bandwidths and the stalls")
+	isStarved        = flag.Bool("starved", false, "with -fault, also starve machines as -starved-seconds does")
 	hasNodeLog       = flag.Bool("node-log", false, "print the nodes' logs")
 )
 
@@ -36,23 +40,30 @@ const warmUpSeconds = 4
 
 func TestLatencyDuringFault(t *testing.T) {
 	if *faultName == "" {
-		t.Skip("a measurement that needs -fault, and about 15 GB of memory")
+		t.Skip("a measurement that needs -fault")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		leaderIndex := f.splitRanges()
+		f := newFixture(t, faultLayout)
+		f.splitRanges()
+		leaderIndex := f.findLeader()
 		failedSite := leaderIndex % cluster.SiteCount
 		failedIndexes := f.selectFailedNodes(leaderIndex)
-		l := f.newLoad(warmUpSeconds + *outageSeconds + *returnSeconds)
+		l := f.newLoad(warmUpSeconds+*outageSeconds+*returnSeconds, *putRate)
 		t.Logf("the load starts at %v", l.startTime)
 
 		var tasks sync.WaitGroup
 		ctx, stopStalls := context.WithCancel(t.Context())
 		tasks.Go(func() { f.stallMachines(ctx) })
+		if *isStarved {
+			tasks.Go(func() { f.starveMachines(ctx) })
+		}
 		for _, gatewayIndex := range removeSite(f.listRole(config.RoleGateway), failedSite) {
 			tasks.Go(func() { l.runClient(gatewayIndex, !slices.Contains(failedIndexes, gatewayIndex)) })
+			if !slices.Contains(failedIndexes, gatewayIndex) {
+				tasks.Go(func() { l.runHeadClient(gatewayIndex) })
+			}
 		}
-		samples := []counterSample{f.sampleCounters()}
+		samples := []map[string]float64{f.sumMetrics()}
 		for second := range l.timeline {
 			if second == warmUpSeconds {
 				f.failNodes(failedIndexes)
@@ -65,7 +76,7 @@ func TestLatencyDuringFault(t *testing.T) {
 				f.Start(failedIndexes...)
 			}
 			time.Sleep(time.Until(l.startTime.Add(time.Duration(second+1) * time.Second)))
-			samples = append(samples, f.sampleCounters())
+			samples = append(samples, f.sumMetrics())
 		}
 		stopStalls()
 		tasks.Wait()
@@ -73,8 +84,7 @@ func TestLatencyDuringFault(t *testing.T) {
 	})
 }
 
-// splitRanges returns the index of the node that leads the first range.
-func (f *fixture) splitRanges() int {
+func (f *fixture) splitRanges() {
 	var splitKeys []index.Key
 	for number := 1; number < rangeCount; number++ {
 		splitKeys = append(splitKeys, index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)})
@@ -83,6 +93,10 @@ func (f *fixture) splitRanges() int {
 		f.t.Fatal(err)
 	}
 	time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(time.Second)))
+}
+
+// findLeader returns the index of the node that leads the first range.
+func (f *fixture) findLeader() int {
 	route, err := f.Node(0).Index.Locate(f.t.Context(), index.Key{BucketID: f.BucketID, Name: "0"})
 	if err != nil {
 		f.t.Fatal(err)
@@ -116,55 +130,51 @@ func (f *fixture) failNodes(indexes []int) {
 
 func (f *fixture) emptyDrives(excludedSite int) {
 	for _, nodeIndex := range removeSite(f.listRole(config.RoleStorage), excludedSite)[:*failedDriveCount] {
-		f.Disks(nodeIndex).Drives[nodeIndex%drivesPerNode].Empty()
+		drives := f.Disks(nodeIndex).Drives
+		drives[nodeIndex%len(drives)].Empty()
 	}
-}
-
-type counterSample map[config.Role]map[string]float64
-
-func (f *fixture) sampleCounters() counterSample {
-	sample := counterSample{}
-	for _, role := range []config.Role{config.RoleGateway, config.RoleIndex, config.RoleStorage} {
-		sample[role] = f.sumCounters(role)
-	}
-	return sample
 }
 
 // printReport prints each second, and then the worst second and the totals of each period. samples has the
 // counters at the start of each second, and at the end.
-func (l *load) printReport(samples []counterSample) {
-	for second := range l.timeline {
-		l.printPeriod(fmt.Sprint("second ", second), samples, second, second+1)
+func (l *load) printReport(samples []map[string]float64) {
+	l.printSeconds(samples, 0)
+	for _, period := range harness.ListFaultPeriods(warmUpSeconds, *outageSeconds, len(l.timeline)) {
+		l.printPeriod(samples, period)
 	}
-	returnSecond := warmUpSeconds + *outageSeconds
-	// Requests of the second before the fault are in flight when it begins.
-	l.printPeriod("fault", samples, warmUpSeconds-1, min(warmUpSeconds+2, returnSecond))
-	l.printPeriod("outage", samples, warmUpSeconds+2, returnSecond)
-	l.printPeriod("return", samples, returnSecond, len(l.timeline))
 }
 
-func (l *load) printPeriod(name string, samples []counterSample, firstSecond, endSecond int) {
-	if firstSecond >= endSecond {
-		return
+func (l *load) printSeconds(samples []map[string]float64, firstSecond int) {
+	for second := firstSecond; second < len(l.timeline); second++ {
+		l.printPeriod(samples, harness.Period{Name: fmt.Sprint("second ", second), FirstSecond: second, EndSecond: second + 1})
 	}
-	var putP99, getP99, largeP99 time.Duration
-	var putCount, latePutCount, returnedBytes int64
-	for second := firstSecond; second < endSecond; second++ {
+}
+
+func (l *load) printPeriod(samples []map[string]float64, period harness.Period) {
+	var returnedBytes int64
+	for second := period.FirstSecond; second < period.EndSecond; second++ {
 		classes := &l.timeline[second].Classes
-		putP99 = max(putP99, classes[result.SmallPut].Latency.Quantile(0.99))
-		getP99 = max(getP99, classes[result.SmallGet].Latency.Quantile(0.99))
-		largeP99 = max(largeP99, classes[result.LargePut].Latency.Quantile(0.99))
-		putCount += classes[result.SmallPut].Outcomes[history.OK]
-		latePutCount += classes[result.SmallPut].LateCount
 		returnedBytes += classes[result.SmallGet].ByteCount + classes[result.LargeGet].ByteCount
 	}
-	count := func(role config.Role, name string) float64 {
-		return samples[endSecond][role][name] - samples[firstSecond][role][name]
+	growth := subtractMetrics(samples[period.EndSecond], samples[period.FirstSecond])
+	count := func(name string) float64 { return readClientMetric(growth, name) }
+	fmt.Fprintf(l.t.Output(), "%s\n    stripes %3.0f, two-site %3.0f, bytes %.2f, extents %2.0f, failovers %1.0f; elections %1.0f; read/returned %.2f, hedges %3.0f; repair %3.0f MB; %s\n",
+		harness.FormatPeriod(l.timeline, period),
+		count("stripe_records_count"), count("two_site_stripes_total"), count("unit_bytes_total")/count("payload_bytes_total"), count("opened_total"), count("failovers_total"),
+		growth[`tristore_replication_leaderships_total{store="index"}`],
+		count("shard_read_bytes_total")/float64(returnedBytes), count("hedged_reads_total"),
+		growth["tristore_repair_written_bytes_total"]/1e6, harness.FormatStages(growth))
+}
+
+// readClientMetric returns the metric tristore_extent_name of the gateways' readers and writers.
+func readClientMetric(metrics map[string]float64, name string) float64 {
+	return metrics["tristore_extent_"+name+`{class="client",origin="client"}`]
+}
+
+func subtractMetrics(final, initial map[string]float64) map[string]float64 {
+	growth := map[string]float64{}
+	for name, value := range final {
+		growth[name] = value - initial[name]
 	}
-	fmt.Fprintf(l.t.Output(), "%-9s p99 PUT %4d GET %4d large %4d ms; in time %6.2f%%; stripes %3.0f, two-site %3.0f, failovers %2.0f; elections %1.0f; read/returned %.2f, hedges %3.0f; repair %3.0f MB\n",
-		name, putP99.Milliseconds(), getP99.Milliseconds(), largeP99.Milliseconds(), 100-100*float64(latePutCount)/float64(putCount),
-		count(config.RoleGateway, "tristore_extent_stripe_records"), count(config.RoleGateway, "tristore_extent_two_site_stripes_total"),
-		count(config.RoleGateway, "tristore_extent_failovers_total"), count(config.RoleIndex, "tristore_replication_leaderships_total"),
-		count(config.RoleGateway, "tristore_extent_shard_read_bytes_total")/float64(returnedBytes), count(config.RoleGateway, "tristore_extent_hedged_reads_total"),
-		count(config.RoleStorage, "tristore_repair_written_bytes_total")/1e6)
+	return growth
 }
