@@ -1,5 +1,7 @@
 # A gateway's processor time
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the joining and pacing of stripes.
+
 ## Problem
 
 A gateway took 2,440 µs per PUT of the main job, reads included. Its work on bytes has a roofline of about 690 µs: MD5 288, AES-GCM 150
@@ -79,7 +81,7 @@ Their 1,956, 1,841 and 1,629 µs became 1,738, 1,868 and 1,585, and storage went
 
 - A custom TLS record layer and cipher ([node-encryption.md](node-encryption.md)).
 - CRC32C with 512-bit multiplication (commit `1d4313c`). It reached 17.4 against 15.5 GB/s on blocks and 27.8 against 14.5 on chunks. In one profile each, checksums
-  fell from 4.4 to 1.8% of a gateway and from 3.8 to 2.1% of a storage node. That does not justify assembly beside `hash/crc32`.
+  fell from 4.4 to 1.8% of a gateway and from 3.8 to 2.1% of a storage node. That did not justify assembly beside `hash/crc32`, until [separate machines](#checksums-on-separate-machines) showed more.
 
 ## Not built
 
@@ -88,3 +90,20 @@ Their 1,956, 1,841 and 1,629 µs became 1,738, 1,868 and 1,585, and storage went
 | Unit checksums combined from those of the blocks | about 1% |
 
 The largest remaining part is waking threads, once or more for each request, drive response and index response.
+
+## Checksums on separate machines
+
+These figures were measured on the tree of commit `261b4f9`.
+
+On the reference cluster at 14,000 PUT/s, CRC32C had 5 and 10% of the samples of two gateways, and 8 and 10% of two storage nodes. MD5 had 4.8% of those gateways, and 7.7% in 0.3.0.
+Block trailers alone took twice as long as the parity, so I guessed that the units had left the cache. `BenchmarkEncodeStripe` now rotates its buffers.
+Three alternating runs with 18+18 on a busy development machine, in MB/s:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Rejected: copy, encode and checksum 300 KiB of all units at a time | 1,747; 2,178; 1,822 | 1,591; 1,594; 1,411 |
+| The same with 600 KiB | the same | 1,806; 1,787; 1,504 |
+| Adopted: CRC32C with 512-bit multiplication, restored | 1,989; 1,873; 1,761 | 2,364; 2,298; 2,305 |
+
+Short passes made the checksums cheaper, and the copies more expensive. With the multiplication, CRC32C fell from 2.1 to 1.1% and from 2.1 to 0.8% of a development cluster
+under the main job, and from 3.6 to 2.1% for PUTs of 4 MiB. Processors without AVX-512 keep `hash/crc32`.

@@ -1,5 +1,7 @@
 # MD5 for the ETag
 
+**Partly superseded:** the first decision holds only without AVX2 or concurrent uploads; see [the last section](#eight-lanes-for-every-record).
+
 ## Problem
 
 MD5 is the largest single user-space cost of a PUT: about 280 µs per 160 KB, and serial within an object.
@@ -59,3 +61,41 @@ padding, records of 1 MiB and more, gateways with fewer than 12 uploads, and oth
 On this processor a lane has half the speed of the scalar code, so two streams only break even, and the last lane of a batch finishes
 in `crypto/md5`. MD5's share of a gateway's profile fell from 13.5% to 6.2% at 300 PUT/s, in one profile each. Two thirds of the rest is scalar.
 The batch is on the PUT's critical path, for about 3 ms per MB of its second longest record. Between distant sites it [now overlaps the sync](many-gateways.md#commits).
+
+## Eight lanes for every record
+
+These figures were measured on the tree of commit `261b4f9`.
+
+At full size a gateway still had 11% of its samples in scalar MD5, and 2% in the vector code. Many machines lack AVX-512, and records of 1 MiB and more,
+41% of the bytes, were never batched. Each had its own goroutine, so the parts of one video could occupy all three processors of a gateway.
+
+Sixteen lanes were also the wrong goal. A stripe has about ten records of very unequal size, so the speed of one lane decides. AVX2 code with eight lanes
+has replaced the AVX-512 code (last in commit `4b64a3e`). One run of the benchmark each, in MB/s on a busy machine:
+
+| Records of 160 KB | 1 (`crypto/md5`) | 2 | 4 | 16 |
+| --- | --- | --- | --- | --- |
+| AVX-512, 16 lanes | 588 | 846 | 1,666 | 6,558 |
+| AVX2, 8 lanes | 668 | 1,108 | 2,129 | 3,041 |
+
+Every record now enters the queue. A worker goroutine hashes up to 32 awaited digests in round-robin passes of at most 64 KiB, and fills its free lanes with
+those that nobody awaits yet. A large record thus advances during the batches of small ones, and a small one never waits for more than a few passes.
+
+`test/measure cost -rate 450`, with one gateway on three cores of its own, in three alternating runs of 10 s. Other jobs shared the host.
+
+| | Before, without AVX-512 | Before | After |
+| --- | --- | --- | --- |
+| MD5, % of that gateway's samples | 12.6; 11.1; 12.7 | 7.4; 7.4; 7.5 | 5.7; 5.5; 6.0 |
+| Gateway µs per PUT | 1,658; 1,716; 1,620 | 1,628; 1,570; 1,620 | 1,516; 1,654; 1,593 |
+| PUT p50, ms | 89; 91; 87 | 89; 87; 87 | 95; 91; 87 |
+| p99 of a request that needs no other node, ms | 3.7; 4.1; 2.6 | 3.4; 2.6; 3.0 | 6.2; 4.5; 3.5 |
+| The client's send delay p99, ms | 4; 4; 3 | 4; 4; 5 | 9; 6; 4 |
+
+With AVX-512 the gain in total time is within the noise. The latencies are worse in two runs, whose client was delayed too; I did not separate the causes.
+
+One client that uploads videos of 48 MB over loopback without a pause, to such a gateway:
+
+| | Before | After |
+| --- | --- | --- |
+| The node's ms per video | 250; 243; 234 | 217; 209; 210 |
+| p99 of a request that needs no other node, ms | 11.9; 12.9; 9.6 | 7.4; 7.2; 7.4 |
+| Its p99.9 | 28; 31; 27 | 20; 18; 19 |

@@ -41,6 +41,17 @@ need invalidation to keep a reader from validating the blocks of a deleted file.
 cache first, without readahead. Any block that is not valid is read again with `O_DIRECT`, and scrubbing,
 sealing and repair always use it, so only the medium can condemn or vouch for a block.
 
+On separate machines near their limit, `pread` was 31% of a storage node's profile: each first read allocated and filled cache pages
+that were seldom read again. A range now enters the cache at its second read. One pair of runs of the tree of commit `261b4f9` on 204 cores, without and with that:
+
+| PUT/s | Storage µs per PUT | PUTs in time, % | GET p99, ms |
+| --- | --- | --- | --- |
+| 9,000 | 1,853; 1,764 | 99.12; 99.42 | 137; 130 |
+| 12,000 | 1,521; 1,375 | 95.01; 97.02 | 215; 170 |
+| 14,000 | 1,333; 1,220 | 81.95; 91.31 | 307; 223 |
+
+The run without it was the first on those machines, so part of the difference may be their warm-up. An object that is read twice now costs one more drive read.
+
 ## Fences
 
 An append-only fence log needs compaction and new space on a full disk. The superblock instead holds all

@@ -1,6 +1,6 @@
 // Package buffer provides pooled, reference-counted byte buffers for bulk data.
 //
-// A buffer of at least Alignment bytes starts at a multiple of Alignment, so that it can be
+// A buffer whose size is a multiple of Alignment also starts at such a multiple, so that it can be
 // written with O_DIRECT. A buffer that is never released is reclaimed by the garbage collector.
 package buffer
 
@@ -12,7 +12,7 @@ import (
 	"unsafe"
 )
 
-// Alignment is the address alignment of every buffer of at least this size.
+// Alignment is the address alignment of every buffer whose size is a positive multiple of it.
 const Alignment = 4096
 
 const (
@@ -85,7 +85,7 @@ func findSizeClass(size int) (class, capacity int) {
 
 func allocateAligned(capacity int) []byte {
 	memory := make([]byte, capacity)
-	if capacity < Alignment || getMisalignment(memory) == 0 {
+	if capacity%Alignment != 0 || getMisalignment(memory) == 0 {
 		return memory
 	}
 	memory = make([]byte, capacity+Alignment)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+
+	"github.com/tristore/tristore/internal/checksum/crc32c"
 )
 
 const (
@@ -90,7 +92,7 @@ func FoldBlocks(blocks []byte) []byte {
 // never zero, so an unwritten block is never valid.
 func computeTrailer(block []byte, extentID uint64, slot int, blockIndex uint32) uint32 {
 	position := mixBits(mixBits(extentID) ^ (uint64(slot)<<32 | uint64(blockIndex)))
-	return max(crc32.Checksum(block[:BlockPayloadSize], castagnoliTable)^uint32(position), 1)
+	return max(crc32c.Update(0, block[:BlockPayloadSize])^uint32(position), 1)
 }
 
 // mixBits is the SplitMix64 finalizer.

@@ -16,6 +16,7 @@ import (
 
 // environment is what the drives of one Service share.
 type environment struct {
+	readHistory   readHistory
 	config        Config
 	metrics       *metrics
 	openFileCount atomic.Int32

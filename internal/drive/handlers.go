@@ -153,7 +153,8 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 }
 
 func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
+	allowCache := call.class == ClassClient && call.drive.readHistory.recordRead(call.key, call.FirstBlock)
+	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, allowCache)
 	if err == nil {
 		err = states.Err(call.FirstBlock)
 	}

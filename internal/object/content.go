@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -54,7 +53,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 		store:  s,
 		upload: s.config.Writer.NewUpload(),
 		owner:  format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: cmp.Or(content.VersionID, rand.Uint64())},
-		md5:    md5.New(),
+		md5:    s.md5Queue.NewDigest(),
 	}
 	defer writer.upload.Release()
 	stored, err := writer.write(ctx, content)

@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"hash"
-	"sync"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -35,8 +34,7 @@ type contentWriter struct {
 	upload   *writer.Upload
 	transfer *flow.Transfer
 	owner    format.Owner
-	md5      hash.Hash
-	hashed   chan struct{} // Closed when the last record given to a goroutine is hashed; initially nil.
+	md5      *md5batch.Digest
 	open     openRecord
 	// isFast means that the previous span arrived without a delay, so the next buffer starts at its full size.
 	isFast   bool
@@ -55,8 +53,7 @@ type openRecord struct {
 type recordInFlight struct {
 	pending *writer.PendingRecord
 	memory  *flow.Reservation
-	// finishHash returns once the record is hashed. It is nil if the record was hashed synchronously.
-	finishHash func()
+	md5Job  *md5batch.Job // Nil for the result of mergeRecords.
 	// isWatched means that a goroutine releases memory as soon as the record is written.
 	isWatched bool
 }
@@ -88,7 +85,7 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	if err := w.waitForRecords(ctx); err != nil {
 		return storedContent{}, err
 	}
-	stored.md5 = w.md5.Sum(nil)
+	stored.md5 = w.md5.Sum()
 	stored.locators = w.locators
 	if content.MD5 != nil && !bytes.Equal(content.MD5, stored.md5) {
 		return storedContent{}, fmt.Errorf("%w: digest %x, expected %x", ErrBadDigest, stored.md5, content.MD5)
@@ -262,37 +259,24 @@ func (w *contentWriter) reclaimMemory(ctx context.Context) {
 	}
 }
 
-// closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and,
-// unless the record is the last, the read of the next record. Under load, the last record is instead hashed
-// together with the other records of its stripe, while the drives sync them.
+// closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and
+// the read of the next record. Under load, records are instead hashed together with those of other uploads,
+// at the latest while the drives sync the last one.
 func (w *contentWriter) closeRecord(isLast bool) {
 	data := w.open.data
 	if data == nil {
 		return
 	}
 	data.Bytes = data.Bytes[:w.open.length]
-	record := recordInFlight{pending: w.appendRecord(data), memory: w.open.memory}
+	record := recordInFlight{md5Job: w.md5.Add(data), memory: w.open.memory}
 	w.open = openRecord{}
-	previous := w.hashed
-	switch {
-	case isLast && w.store.uploadCount.Load() >= minBatchHashUploads && w.store.md5Queue.CanBatch(len(data.Bytes)):
-		waitUntilHashed(previous)
-		job := w.store.md5Queue.Add(w.md5, data.Bytes)
-		record.pending.AfterSend(job.Wait)
-		record.finishHash = sync.OnceFunc(func() {
-			job.Wait()
-			data.Release()
-		})
-	case isLast:
-		hashRecord(w.md5, data, previous)
-	default:
-		hashed := make(chan struct{})
-		w.hashed = hashed
-		record.finishHash = func() { <-hashed }
-		go func() {
-			hashRecord(w.md5, data, previous)
-			close(hashed)
-		}()
+	if w.store.uploadCount.Load() < minBatchHashUploads || !w.store.md5Queue.CanBatch() {
+		w.md5.Start()
+	}
+	record.pending = w.appendRecord(data)
+	data.Release()
+	if isLast {
+		record.pending.AfterSend(w.md5.Start)
 	}
 	w.inFlight = append(w.inFlight, record)
 	w.transfer.StartBuffer()
@@ -302,21 +286,9 @@ func (w *contentWriter) appendRecord(data *buffer.Buffer) *writer.PendingRecord 
 	return w.upload.Append(format.Record{Owner: w.owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
 }
 
-func hashRecord(digest hash.Hash, data *buffer.Buffer, previous chan struct{}) {
-	waitUntilHashed(previous)
-	digest.Write(data.Bytes)
-	data.Release()
-}
-
-func waitUntilHashed(hashed chan struct{}) {
-	if hashed != nil {
-		<-hashed
-	}
-}
-
 func (r recordInFlight) release() {
-	if r.finishHash != nil {
-		r.finishHash()
+	if r.md5Job != nil {
+		r.md5Job.Wait()
 	}
 	r.memory.Release()
 }

@@ -76,7 +76,7 @@ func checkConcurrentPayloads(t *testing.T, client *rpc.Transport, node uint32) {
 	var callers sync.WaitGroup
 	for i, size := range []int{0, 1, 4096, 16<<10 - 30, 16 << 10, 160_000, 256 << 10, 5<<20 + 1} {
 		callers.Go(func() {
-			source := buffer.Get(size + 1)
+			source := buffer.Get((size/buffer.Alignment + 1) * buffer.Alignment)
 			defer source.Release()
 			for j := range source.Bytes {
 				source.Bytes[j] = byte(i + j + j>>8)

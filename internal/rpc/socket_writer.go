@@ -54,6 +54,7 @@ func (w *socketWriter) flushBacklog() error {
 
 // tryWrite writes unwritten until the socket is full. It returns false to wait for space.
 func (w *socketWriter) tryWrite(descriptor uintptr) bool {
+	tcp.DelayAcknowledgments(descriptor)
 	for len(w.unwritten) > 0 {
 		count, err := tcp.WriteAvailable(descriptor, w.unwritten)
 		if errors.Is(err, syscall.EAGAIN) {

@@ -4,6 +4,8 @@ import "golang.org/x/sys/unix"
 
 const (
 	networkAlgorithm = "bbr"
+	// fallbackAlgorithm is the default of Linux.
+	fallbackAlgorithm = "cubic"
 	// unpacedAlgorithm is built into every kernel, and permitted to every user.
 	unpacedAlgorithm = "reno"
 )

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"testing"
@@ -28,6 +29,12 @@ func TestBothEndsOfALoopbackConnectionAreUnpaced(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer dialed.Close()
+	requireAlgorithm(t, listener, dialed, unpacedAlgorithm)
+}
+
+// requireAlgorithm checks both ends of the connection that was dialed to listener.
+func requireAlgorithm(t *testing.T, listener net.Listener, dialed net.Conn, expected string) {
+	t.Helper()
 	accepted, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -38,43 +45,34 @@ func TestBothEndsOfALoopbackConnectionAreUnpaced(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := readAlgorithm(t, int(file.Fd())); actual != unpacedAlgorithm {
-			t.Errorf("the %s socket uses %q, expected %q", name, actual, unpacedAlgorithm)
+		if actual := readAlgorithm(t, int(file.Fd())); actual != expected {
+			t.Errorf("the %s socket uses %q, expected %q", name, actual, expected)
 		}
 		file.Close()
 	}
 }
 
-// unconnectedSocket is a syscall.RawConn that supports only Control.
-type unconnectedSocket struct {
-	syscall.RawConn
-	descriptor int
-}
-
-func (s unconnectedSocket) Control(configure func(uintptr)) error {
-	configure(uintptr(s.descriptor))
-	return nil
-}
-
-func TestOtherAddressesUseBBR(t *testing.T) {
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+func TestConnectionsWithEthernetSegmentsUseBBR(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer unix.Close(descriptor)
-	const expected = "bbr"
-	if err := setCongestionControl(descriptor, expected); err != nil {
-		t.Skipf("the kernel does not permit BBR: %v", err)
+	defer listener.Close()
+	var permissionErr error
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlErr := socket.Control(func(descriptor uintptr) {
+			permissionErr = setCongestionControl(int(descriptor), networkAlgorithm)
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460)
+		})
+		return errors.Join(controlErr, err, disablePacing("", "", socket))
+	}}
+	dialed, err := configureConnection(dialer.DialContext(t.Context(), "tcp", listener.Addr().String()))
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, address := range []string{"192.0.2.1:9000", "0.0.0.0:9000", "[::]:9000", ":9000"} {
-		if err := setCongestionControl(descriptor, unpacedAlgorithm); err != nil {
-			t.Fatal(err)
-		}
-		if err := configureSocket("tcp", address, unconnectedSocket{descriptor: descriptor}); err != nil {
-			t.Fatal(err)
-		}
-		if actual := readAlgorithm(t, descriptor); actual != expected {
-			t.Errorf("a socket for %s uses %q, expected %q", address, actual, expected)
-		}
+	defer dialed.Close()
+	if permissionErr != nil {
+		t.Skipf("the kernel does not permit BBR: %v", permissionErr)
 	}
+	requireAlgorithm(t, listener, dialed, networkAlgorithm)
 }

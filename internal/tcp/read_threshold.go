@@ -4,8 +4,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -13,9 +11,6 @@ const (
 	minReadThreshold = 2 << 10
 	// maxReadThreshold lets the processing of a large message overlap its transfer.
 	maxReadThreshold = 232 << 10
-	// With segments above maxThresholdSegmentSize, a message has few packets. A threshold then saves no
-	// processor time, and causes more acknowledgments.
-	maxThresholdSegmentSize = 9000
 	// maxThresholdDelay bounds the time for which received bytes wait for further ones.
 	maxThresholdDelay = 50 * time.Millisecond
 )
@@ -44,8 +39,8 @@ func NewReadThreshold(socket syscall.RawConn) *ReadThreshold {
 	t := &ReadThreshold{socket: socket}
 	// The calls fail only on a closed socket, as does its next use.
 	_ = socket.Control(func(descriptor uintptr) {
-		segmentSize, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
-		t.isEnabled = err == nil && segmentSize <= maxThresholdSegmentSize
+		// A message has few large segments. A threshold then saves no processor time, and causes more acknowledgments.
+		t.isEnabled = !hasLargeSegments(descriptor)
 	})
 	return t
 }

@@ -1,145 +1,137 @@
 #include "textflag.h"
 
-// Z0 to Z15 hold the 16 message words of the current block, Z16 to Z19 the state words A to D, and Z20 to
-// Z23 the state before the block. Element i of each register belongs to lane i.
+// Y0 to Y3 hold the state words A to D, and the stack holds the 16 message words of the current block.
+// Element i of each vector belongs to lane i.
 
-#define LOAD_BLOCK(lane, output) \
-	MOVQ      (8*lane)(SI), AX; \
-	VMOVDQU32 (AX)(DX*1), output; \
+#define WORD_AT(index) (32*(index))(R8)
+
+// LOAD_QUARTER loads 16 bytes of one lane into the low half of a register, and those of lane + 4 into the high half.
+#define LOAD_QUARTER(quarter, lane, low, output) \
+	MOVQ        (8*lane)(SI), AX; \
+	MOVQ        (8*lane+32)(SI), BX; \
+	VMOVDQU     (16*quarter)(AX)(DX*1), low; \
+	VINSERTI128 $1, (16*quarter)(BX)(DX*1), output, output
+
+#define PREFETCH_LANE(lane) \
+	MOVQ       (8*(lane))(SI), AX; \
 	PREFETCHT0 256(AX)(DX*1)
 
-// TRANSPOSE_WORDS transposes the 4x4 matrix of words in each 128-bit quarter of four registers.
-#define TRANSPOSE_WORDS(r0, r1, r2, r3) \
-	VPUNPCKLDQ  r1, r0, Z24; \
-	VPUNPCKHDQ  r1, r0, Z25; \
-	VPUNPCKLDQ  r3, r2, Z26; \
-	VPUNPCKHDQ  r3, r2, Z27; \
-	VPUNPCKLQDQ Z26, Z24, r0; \
-	VPUNPCKHQDQ Z26, Z24, r1; \
-	VPUNPCKLQDQ Z27, Z25, r2; \
-	VPUNPCKHQDQ Z27, Z25, r3
+// TRANSPOSE_QUARTER stores four message words of all lanes.
+#define TRANSPOSE_QUARTER(quarter) \
+	LOAD_QUARTER(quarter, 0, X4, Y4); \
+	LOAD_QUARTER(quarter, 1, X5, Y5); \
+	LOAD_QUARTER(quarter, 2, X6, Y6); \
+	LOAD_QUARTER(quarter, 3, X7, Y7); \
+	PREFETCH_LANE(quarter); \
+	PREFETCH_LANE(quarter+4); \
+	VPUNPCKLDQ  Y5, Y4, Y8; \
+	VPUNPCKHDQ  Y5, Y4, Y9; \
+	VPUNPCKLDQ  Y7, Y6, Y10; \
+	VPUNPCKHDQ  Y7, Y6, Y11; \
+	VPUNPCKLQDQ Y10, Y8, Y4; \
+	VPUNPCKHQDQ Y10, Y8, Y5; \
+	VPUNPCKLQDQ Y11, Y9, Y6; \
+	VPUNPCKHQDQ Y11, Y9, Y7; \
+	VMOVDQU     Y4, WORD_AT(4*quarter); \
+	VMOVDQU     Y5, WORD_AT(4*quarter+1); \
+	VMOVDQU     Y6, WORD_AT(4*quarter+2); \
+	VMOVDQU     Y7, WORD_AT(4*quarter+3)
 
-// TRANSPOSE_QUARTERS transposes the 4x4 matrix of the 128-bit quarters of four registers.
-#define TRANSPOSE_QUARTERS(r0, r1, r2, r3) \
-	VSHUFI32X4 $0x44, r1, r0, Z24; \
-	VSHUFI32X4 $0xee, r1, r0, Z25; \
-	VSHUFI32X4 $0x44, r3, r2, Z26; \
-	VSHUFI32X4 $0xee, r3, r2, Z27; \
-	VSHUFI32X4 $0x88, Z26, Z24, r0; \
-	VSHUFI32X4 $0xdd, Z26, Z24, r1; \
-	VSHUFI32X4 $0x88, Z27, Z25, r2; \
-	VSHUFI32X4 $0xdd, Z27, Z25, r3
+// These macros add the functions of RFC 1321, section 3.4, to a. They use b as late as possible, because it
+// is the result of the previous step.
+#define ADD_F(a, b, c, d) \
+	VPXOR  c, d, Y12; \
+	VPAND  b, Y12, Y12; \
+	VPXOR  d, Y12, Y12; \
+	VPADDD Y12, a, a
 
-// The truth tables of the functions of RFC 1321, section 3.4. Bit 4d + 2b + c is the result for (b, c, d).
-#define FUNCTION_F $0xb8
-#define FUNCTION_G $0xca
-#define FUNCTION_H $0x96
-#define FUNCTION_I $0x65
+#define ADD_G(a, b, c, d) \
+	VPANDN c, d, Y12; \
+	VPADDD Y12, a, a; \
+	VPAND  b, d, Y12; \
+	VPADDD Y12, a, a
 
-// STEP computes a = b + ((a + function(b, c, d) + word + sines[index]) <<< shift). Only its last four
-// instructions depend on the previous step.
-#define STEP(function, a, b, c, d, word, index, shift) \
-	VPADDD.BCST ·sines+(4*index)(SB), a, a; \
-	VPADDD      word, a, a; \
-	VMOVDQA32   d, Z28; \
-	VPTERNLOGD  function, c, b, Z28; \
-	VPADDD      Z28, a, a; \
-	VPROLD      $shift, a, a; \
-	VPADDD      b, a, a
+#define ADD_H(a, b, c, d) \
+	VPXOR  c, d, Y12; \
+	VPXOR  b, Y12, Y12; \
+	VPADDD Y12, a, a
 
-#define STEPS_F(index, w0, w1, w2, w3) \
-	STEP(FUNCTION_F, Z16, Z17, Z18, Z19, w0, (index+0), 7); \
-	STEP(FUNCTION_F, Z19, Z16, Z17, Z18, w1, (index+1), 12); \
-	STEP(FUNCTION_F, Z18, Z19, Z16, Z17, w2, (index+2), 17); \
-	STEP(FUNCTION_F, Z17, Z18, Z19, Z16, w3, (index+3), 22)
+// Every bit of Y14 is set.
+#define ADD_I(a, b, c, d) \
+	VPXOR  Y14, d, Y12; \
+	VPOR   b, Y12, Y12; \
+	VPXOR  c, Y12, Y12; \
+	VPADDD Y12, a, a
 
-#define STEPS_G(index, w0, w1, w2, w3) \
-	STEP(FUNCTION_G, Z16, Z17, Z18, Z19, w0, (index+0), 5); \
-	STEP(FUNCTION_G, Z19, Z16, Z17, Z18, w1, (index+1), 9); \
-	STEP(FUNCTION_G, Z18, Z19, Z16, Z17, w2, (index+2), 14); \
-	STEP(FUNCTION_G, Z17, Z18, Z19, Z16, w3, (index+3), 20)
+// STEP computes a = b + ((a + function(b, c, d) + word + sines[index]) <<< shift).
+#define STEP(addFunction, a, b, c, d, word, index, shift) \
+	VPBROADCASTD ·sines+(4*index)(SB), Y13; \
+	VPADDD       WORD_AT(word), Y13, Y13; \
+	VPADDD       Y13, a, a; \
+	addFunction(a, b, c, d); \
+	VPSLLD       $shift, a, Y12; \
+	VPSRLD       $(32-shift), a, a; \
+	VPOR         Y12, a, a; \
+	VPADDD       b, a, a
 
-#define STEPS_H(index, w0, w1, w2, w3) \
-	STEP(FUNCTION_H, Z16, Z17, Z18, Z19, w0, (index+0), 4); \
-	STEP(FUNCTION_H, Z19, Z16, Z17, Z18, w1, (index+1), 11); \
-	STEP(FUNCTION_H, Z18, Z19, Z16, Z17, w2, (index+2), 16); \
-	STEP(FUNCTION_H, Z17, Z18, Z19, Z16, w3, (index+3), 23)
+#define STEPS(addFunction, s0, s1, s2, s3, index, w0, w1, w2, w3) \
+	STEP(addFunction, Y0, Y1, Y2, Y3, w0, (index+0), s0); \
+	STEP(addFunction, Y3, Y0, Y1, Y2, w1, (index+1), s1); \
+	STEP(addFunction, Y2, Y3, Y0, Y1, w2, (index+2), s2); \
+	STEP(addFunction, Y1, Y2, Y3, Y0, w3, (index+3), s3)
 
-#define STEPS_I(index, w0, w1, w2, w3) \
-	STEP(FUNCTION_I, Z16, Z17, Z18, Z19, w0, (index+0), 6); \
-	STEP(FUNCTION_I, Z19, Z16, Z17, Z18, w1, (index+1), 10); \
-	STEP(FUNCTION_I, Z18, Z19, Z16, Z17, w2, (index+2), 15); \
-	STEP(FUNCTION_I, Z17, Z18, Z19, Z16, w3, (index+3), 21)
+#define STEPS_F(index, w0, w1, w2, w3) STEPS(ADD_F, 7, 12, 17, 22, index, w0, w1, w2, w3)
+#define STEPS_G(index, w0, w1, w2, w3) STEPS(ADD_G, 5, 9, 14, 20, index, w0, w1, w2, w3)
+#define STEPS_H(index, w0, w1, w2, w3) STEPS(ADD_H, 4, 11, 16, 23, index, w0, w1, w2, w3)
+#define STEPS_I(index, w0, w1, w2, w3) STEPS(ADD_I, 6, 10, 15, 21, index, w0, w1, w2, w3)
 
-// func hashBlocksAVX512(state *laneStates, inputs *[laneCount]*byte, length int)
-TEXT ·hashBlocksAVX512(SB), NOSPLIT, $0-24
+// func hashBlocksAVX2(state *laneStates, inputs *[laneCount]*byte, length int)
+TEXT ·hashBlocksAVX2(SB), 0, $544-24
 	MOVQ state+0(FP), DI
 	MOVQ inputs+8(FP), SI
 	MOVQ length+16(FP), CX
 	XORQ DX, DX
-	VMOVDQU32 0(DI), Z16
-	VMOVDQU32 64(DI), Z17
-	VMOVDQU32 128(DI), Z18
-	VMOVDQU32 192(DI), Z19
+	LEAQ 31(SP), R8
+	ANDQ $-32, R8
+	VPCMPEQD Y14, Y14, Y14
+	VMOVDQU 0(DI), Y0
+	VMOVDQU 32(DI), Y1
+	VMOVDQU 64(DI), Y2
+	VMOVDQU 96(DI), Y3
 
 loop:
-	LOAD_BLOCK(0, Z0)
-	LOAD_BLOCK(1, Z1)
-	LOAD_BLOCK(2, Z2)
-	LOAD_BLOCK(3, Z3)
-	LOAD_BLOCK(4, Z4)
-	LOAD_BLOCK(5, Z5)
-	LOAD_BLOCK(6, Z6)
-	LOAD_BLOCK(7, Z7)
-	LOAD_BLOCK(8, Z8)
-	LOAD_BLOCK(9, Z9)
-	LOAD_BLOCK(10, Z10)
-	LOAD_BLOCK(11, Z11)
-	LOAD_BLOCK(12, Z12)
-	LOAD_BLOCK(13, Z13)
-	LOAD_BLOCK(14, Z14)
-	LOAD_BLOCK(15, Z15)
-	TRANSPOSE_WORDS(Z0, Z1, Z2, Z3)
-	TRANSPOSE_WORDS(Z4, Z5, Z6, Z7)
-	TRANSPOSE_WORDS(Z8, Z9, Z10, Z11)
-	TRANSPOSE_WORDS(Z12, Z13, Z14, Z15)
-	TRANSPOSE_QUARTERS(Z0, Z4, Z8, Z12)
-	TRANSPOSE_QUARTERS(Z1, Z5, Z9, Z13)
-	TRANSPOSE_QUARTERS(Z2, Z6, Z10, Z14)
-	TRANSPOSE_QUARTERS(Z3, Z7, Z11, Z15)
-
-	VMOVDQA32 Z16, Z20
-	VMOVDQA32 Z17, Z21
-	VMOVDQA32 Z18, Z22
-	VMOVDQA32 Z19, Z23
-	STEPS_F(0, Z0, Z1, Z2, Z3)
-	STEPS_F(4, Z4, Z5, Z6, Z7)
-	STEPS_F(8, Z8, Z9, Z10, Z11)
-	STEPS_F(12, Z12, Z13, Z14, Z15)
-	STEPS_G(16, Z1, Z6, Z11, Z0)
-	STEPS_G(20, Z5, Z10, Z15, Z4)
-	STEPS_G(24, Z9, Z14, Z3, Z8)
-	STEPS_G(28, Z13, Z2, Z7, Z12)
-	STEPS_H(32, Z5, Z8, Z11, Z14)
-	STEPS_H(36, Z1, Z4, Z7, Z10)
-	STEPS_H(40, Z13, Z0, Z3, Z6)
-	STEPS_H(44, Z9, Z12, Z15, Z2)
-	STEPS_I(48, Z0, Z7, Z14, Z5)
-	STEPS_I(52, Z12, Z3, Z10, Z1)
-	STEPS_I(56, Z8, Z15, Z6, Z13)
-	STEPS_I(60, Z4, Z11, Z2, Z9)
-	VPADDD Z20, Z16, Z16
-	VPADDD Z21, Z17, Z17
-	VPADDD Z22, Z18, Z18
-	VPADDD Z23, Z19, Z19
+	TRANSPOSE_QUARTER(0)
+	STEPS_F(0, 0, 1, 2, 3)
+	TRANSPOSE_QUARTER(1)
+	STEPS_F(4, 4, 5, 6, 7)
+	TRANSPOSE_QUARTER(2)
+	STEPS_F(8, 8, 9, 10, 11)
+	TRANSPOSE_QUARTER(3)
+	STEPS_F(12, 12, 13, 14, 15)
+	STEPS_G(16, 1, 6, 11, 0)
+	STEPS_G(20, 5, 10, 15, 4)
+	STEPS_G(24, 9, 14, 3, 8)
+	STEPS_G(28, 13, 2, 7, 12)
+	STEPS_H(32, 5, 8, 11, 14)
+	STEPS_H(36, 1, 4, 7, 10)
+	STEPS_H(40, 13, 0, 3, 6)
+	STEPS_H(44, 9, 12, 15, 2)
+	STEPS_I(48, 0, 7, 14, 5)
+	STEPS_I(52, 12, 3, 10, 1)
+	STEPS_I(56, 8, 15, 6, 13)
+	STEPS_I(60, 4, 11, 2, 9)
+	VPADDD  0(DI), Y0, Y0
+	VPADDD  32(DI), Y1, Y1
+	VPADDD  64(DI), Y2, Y2
+	VPADDD  96(DI), Y3, Y3
+	VMOVDQU Y0, 0(DI)
+	VMOVDQU Y1, 32(DI)
+	VMOVDQU Y2, 64(DI)
+	VMOVDQU Y3, 96(DI)
 
 	ADDQ $64, DX
 	CMPQ DX, CX
 	JB   loop
 
-	VMOVDQU32 Z16, 0(DI)
-	VMOVDQU32 Z17, 64(DI)
-	VMOVDQU32 Z18, 128(DI)
-	VMOVDQU32 Z19, 192(DI)
 	VZEROUPPER
 	RET

@@ -1,85 +1,169 @@
 // Package md5batch computes the MD5 digests of concurrent uploads together.
 //
-// MD5 is serial within one input, but a processor with AVX-512 advances 16 inputs in little more than the
+// MD5 is serial within one input, but a processor with AVX2 advances eight inputs in little more than the
 // time of one. Inputs seldom arrive at the same moment, so they are hashed late: an upload
-// needs its digest only after its stripe is written, and so do all other uploads of that stripe.
+// needs its digest only after its last stripe is written, and so do the other uploads of that stripe.
 // journal/md5.md has the measurements.
 package md5batch
 
 import (
+	"container/list"
+	"crypto/md5"
 	"hash"
-	"slices"
 	"sync"
+
+	"github.com/tristore/tristore/internal/buffer"
 )
 
-const (
-	// maxJobBytes and maxBatchJobs bound the time for which a caller of Wait hashes for others.
-	maxJobBytes  = 1 << 20
-	maxBatchJobs = 4 * laneCount
-)
+// maxPassesPerRound is the number of a worker's passes within which every started digest gets a lane.
+const maxPassesPerRound = 4
 
-// Queue collects jobs until the result of one is needed. It is safe for concurrent use.
+// Queue schedules the jobs of many digests. It is safe for concurrent use.
 //
-// It has no goroutine and no timer. A caller of Wait whose job is still queued removes that job and the
-// oldest others under the mutex, and then hashes them all. A caller whose job another one has removed
-// waits until that one closes the job's channel.
+// A digest with jobs is deferred until its owner starts it, and then stays started until it has no job. Worker
+// goroutines exist only while a digest is started. For each pass, a worker removes digests from the front of the
+// started list, fills its free lanes from the deferred list, hashes a part of the oldest job of each, and appends
+// them to their lists again. So a large input delays a small one by at most a pass for each of its own, the
+// parts of a video occupy one processor, and deferred inputs advance without cost.
 type Queue struct {
 	hashBlocks blockFunction // Nil if the processor has no suitable instructions.
+	// Both counts are 1 without hashBlocks.
+	digestsPerPass, digestsPerWorker int
 
-	mutex sync.Mutex
-	jobs  []*Job // Oldest first.
+	mutex             sync.Mutex
+	started, deferred list.List // Of *Digest, without those in a pass.
+	startedCount      int       // Including those in a pass.
+	workerCount       int
 }
 
-// Job is one deferred write to a digest.
+// Digest is the MD5 digest of one input. It is safe for concurrent use.
+type Digest struct {
+	queue *Queue
+	// While there are jobs, only the worker whose pass holds the digest uses these fields.
+	state       hash.Hash
+	hashedBytes uint64
+
+	// Guarded by queue.mutex.
+	jobs      []*Job // Oldest first.
+	isStarted bool
+	element   *list.Element // Nil unless it is in a list.
+}
+
+// Job is one piece of the input of a Digest.
 type Job struct {
-	queue    *Queue
-	digest   hash.Hash
-	data     []byte
-	isQueued bool // Guarded by queue.mutex.
-	done     chan struct{}
+	digest    *Digest
+	data      *buffer.Buffer
+	remaining []byte
+	done      chan struct{}
 }
 
 // NewQueue returns an empty Queue.
-func NewQueue() *Queue { return &Queue{hashBlocks: selectBlockFunction()} }
+func NewQueue() *Queue { return newQueue(selectBlockFunction()) }
 
-// CanBatch reports whether a job of size bytes is cheaper than a direct write to its digest.
-func (q *Queue) CanBatch(size int) bool { return q.hashBlocks != nil && size < maxJobBytes }
+func newQueue(hashBlocks blockFunction) *Queue {
+	if hashBlocks == nil {
+		return &Queue{digestsPerPass: 1, digestsPerWorker: 1}
+	}
+	return &Queue{hashBlocks: hashBlocks, digestsPerPass: laneCount, digestsPerWorker: maxPassesPerRound * laneCount}
+}
 
-// Add queues a write of data to digest, which must come from md5.New. CanBatch must hold for the size of
-// data. The caller must call Wait, and until then must neither use digest nor modify data.
-func (q *Queue) Add(digest hash.Hash, data []byte) *Job {
-	job := &Job{queue: q, digest: digest, data: data, isQueued: true, done: make(chan struct{})}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.jobs = append(q.jobs, job)
+// CanBatch reports whether deferring a job can save processor time.
+func (q *Queue) CanBatch() bool { return q.hashBlocks != nil }
+
+// NewDigest returns the Digest of an empty input.
+func (q *Queue) NewDigest() *Digest { return &Digest{queue: q, state: md5.New()} }
+
+// Add appends data to the input. It takes its own reference to data, which must not be modified afterwards.
+// The caller must call Wait.
+func (d *Digest) Add(data *buffer.Buffer) *Job {
+	job := &Job{digest: d, data: data.Retain(), remaining: data.Bytes, done: make(chan struct{})}
+	d.queue.mutex.Lock()
+	defer d.queue.mutex.Unlock()
+	d.jobs = append(d.jobs, job)
+	if len(d.jobs) == 1 {
+		d.element = d.queue.deferred.PushBack(d)
+	}
 	return job
 }
 
-// Wait returns when the job's data has been written to its digest.
-func (j *Job) Wait() {
-	if batch := j.queue.takeBatch(j); len(batch) > 0 {
-		// The longest jobs start first, so that the others fill the remaining lanes meanwhile.
-		slices.SortFunc(batch, func(a, b *Job) int { return len(b.data) - len(a.data) })
-		lanes := laneSet{hashBlocks: j.queue.hashBlocks}
-		lanes.hashJobs(batch)
-	}
-	<-j.done
-}
-
-// takeBatch removes required and the oldest other jobs, or nothing if required is no longer queued.
-func (q *Queue) takeBatch(required *Job) (batch []*Job) {
+// Start begins to hash the jobs that were added, and returns at once.
+func (d *Digest) Start() {
+	q := d.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !required.isQueued {
-		return nil
+	if d.isStarted || len(d.jobs) == 0 {
+		return
 	}
-	q.jobs = slices.DeleteFunc(q.jobs, func(job *Job) bool {
-		if job != required && len(batch) >= maxBatchJobs-1 {
-			return false
+	d.isStarted = true
+	q.startedCount++
+	if d.element != nil {
+		q.deferred.Remove(d.element)
+		d.element = q.started.PushBack(d)
+	}
+	if q.startedCount > q.workerCount*q.digestsPerWorker {
+		q.workerCount++
+		go q.runWorker()
+	}
+}
+
+// Sum returns the digest. Wait must have returned for the last job.
+func (d *Digest) Sum() []byte { return d.state.Sum(nil) }
+
+// Wait returns when the job and all earlier ones of its digest are hashed.
+func (j *Job) Wait() {
+	select {
+	case <-j.done:
+	default:
+		j.digest.Start()
+		<-j.done
+	}
+}
+
+func (q *Queue) runWorker() {
+	lanes := laneSet{hashBlocks: q.hashBlocks}
+	jobs := make([]*Job, 0, laneCount)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	// The condition implies that the passes of the other workers do not hold all started digests.
+	for q.startedCount > (q.workerCount-1)*q.digestsPerWorker {
+		jobs = q.takeJobsLocked(jobs[:0], &q.started)
+		jobs = q.takeJobsLocked(jobs, &q.deferred)
+		q.mutex.Unlock()
+		lanes.hashPass(jobs)
+		q.mutex.Lock()
+		for _, job := range jobs {
+			q.returnJobLocked(job)
 		}
-		job.isQueued = false
-		batch = append(batch, job)
-		return true
-	})
-	return batch
+	}
+	q.workerCount--
+}
+
+// takeJobsLocked removes digests from source, and appends the oldest job of each to jobs, until the pass is full.
+func (q *Queue) takeJobsLocked(jobs []*Job, source *list.List) []*Job {
+	for len(jobs) < q.digestsPerPass && source.Len() > 0 {
+		d := source.Remove(source.Front()).(*Digest)
+		d.element = nil
+		jobs = append(jobs, d.jobs[0])
+	}
+	return jobs
+}
+
+func (q *Queue) returnJobLocked(job *Job) {
+	d := job.digest
+	if len(job.remaining) == 0 {
+		job.data.Release()
+		job.data = nil
+		job.remaining = nil
+		close(job.done)
+		d.jobs = d.jobs[1:]
+	}
+	switch {
+	case len(d.jobs) > 0 && d.isStarted:
+		d.element = q.started.PushBack(d)
+	case len(d.jobs) > 0:
+		d.element = q.deferred.PushBack(d)
+	case d.isStarted:
+		d.isStarted = false
+		q.startedCount--
+	}
 }

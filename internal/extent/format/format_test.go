@@ -163,18 +163,31 @@ func requireSegmentsInside(t *testing.T, layout StripeLayout, offset, length int
 	}
 }
 
+// BenchmarkEncodeStripe rotates its records and units, because on a gateway those have left the processor's caches.
 func BenchmarkEncodeStripe(b *testing.B) {
+	const stripeCount, recordCount, recordSize = 32, 16, 160_000
+	var records [stripeCount][]Record
+	for index := range records {
+		records[index] = makeSampleRecords(slices.Repeat([]int{recordSize}, recordCount)...)
+	}
 	for _, width := range []int{12, 36} {
 		geometry := erasure.DefaultGeometry(width)
 		encoder, _ := erasure.NewEncoder(geometry)
-		records := makeSampleRecords(slices.Repeat([]int{160_000}, 10)...)
+		var units [stripeCount][]*buffer.Buffer
+		encodeStripe := func(index int) {
+			for _, unit := range units[index] {
+				unit.Release()
+			}
+			header, entries := PlanStripe(sampleExtentID, geometry, 0, records[index])
+			units[index] = EncodeStripe(encoder, header, entries, records[index])
+		}
 		b.Run(geometry.String(), func(b *testing.B) {
-			b.SetBytes(10 * 160_000)
-			for b.Loop() {
-				header, entries := PlanStripe(sampleExtentID, geometry, 0, records)
-				for _, unit := range EncodeStripe(encoder, header, entries, records) {
-					unit.Release()
-				}
+			b.SetBytes(recordCount * recordSize)
+			for index := range stripeCount {
+				encodeStripe(index)
+			}
+			for index := 0; b.Loop(); index++ {
+				encodeStripe(index % stripeCount)
 			}
 		})
 	}

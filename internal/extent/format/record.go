@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/checksum/crc32c"
 )
 
 const (
@@ -55,7 +56,7 @@ func ComputeChecksumsWithSeed(data []byte, seed uint32) Checksums {
 }
 
 func computeChunkChecksum(seed uint32, index int, chunk []byte) uint32 {
-	return crc32.Update(seed+uint32(index), castagnoli, chunk)
+	return crc32c.Update(seed+uint32(index), chunk)
 }
 
 func getChunk(data []byte, index int) []byte {
