@@ -1,6 +1,10 @@
 package drive
 
-import "github.com/tristore/tristore/internal/rpc"
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/rpc"
+)
 
 // Class is the priority of a request at the drive and on the network.
 type Class uint32
@@ -38,4 +42,22 @@ func (c Class) Lane() rpc.Lane {
 	default:
 		return rpc.LaneRepair
 	}
+}
+
+// LinkPriority returns the priority of the class's large transfers.
+func (c Class) LinkPriority() rpc.Priority {
+	if c == ClassClient {
+		return rpc.PriorityLarge
+	}
+	return rpc.PriorityBackground
+}
+
+// computeLinkTimeout returns the time from the start of an operation to its deadline, which orders the queue of a link.
+// One operation thus overtakes another only for the difference of their timeouts, and none starves.
+func (c Class) computeLinkTimeout() time.Duration {
+	const ms = time.Millisecond
+	return [classCount]time.Duration{
+		ClassClient: 500 * ms, ClassRepairCritical: 0, ClassRepairUrgent: 1250 * ms, ClassRepair: 2500 * ms,
+		ClassScrub: 75 * time.Second, ClassRepack: 75 * time.Second,
+	}[c]
 }

@@ -12,26 +12,22 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/timing"
 )
+
+// maxSharedRequestBlocks bounds the time for which client traffic waits behind one request of a split transfer.
+// It exceeds the units of the wide codes, because each further request costs a seek.
+const maxSharedRequestBlocks = 160
 
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
 // default timeouts.
 type Client struct {
 	transport      *rpc.Transport
-	pacer          *LinkPacer // May be nil.
+	grant          *rpc.Grant // Released by the next transfer. May be nil.
 	prefersLatency bool
 }
 
 // NewClient returns a client that calls through transport.
 func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
-
-// WithPacer returns a client that reports the duration of its reads to pacer, and whose WaitForPacer follows it.
-func (c *Client) WithPacer(pacer *LinkPacer) *Client {
-	modified := *c
-	modified.pacer = pacer
-	return &modified
-}
 
 // WithLatencyPreference returns a client whose appends are answered a fraction of a millisecond sooner, and cost
 // the storage node more processor time (journal/photo-put-regression.md).
@@ -41,23 +37,35 @@ func (c *Client) WithLatencyPreference() *Client {
 	return &modified
 }
 
-// WaitForPacer returns when a transfer of blockCount blocks may start, or ctx has ended. Callers wait
-// before they start a call, so that the delay does not count toward its timeout.
-func (c *Client) WaitForPacer(ctx context.Context, class Class, blockCount uint32) {
-	if c.isPaced() {
-		timing.Sleep(ctx, c.pacer.ReserveTransfer(time.Now(), class, int(blockCount)*BlockSize))
+// Scheduler returns the scheduler of the node's link.
+func (c *Client) Scheduler() *rpc.Scheduler { return c.transport.Scheduler() }
+
+// WaitForLink waits until blockCount blocks of shard may be transferred, for an operation that began at startTime.
+// With ClassClient they belong to a large object. The caller makes exactly one Append or read with the returned
+// client, and starts its timeout only now. The error is that of ctx.
+func (c *Client) WaitForLink(ctx context.Context, startTime time.Time, class Class, direction rpc.Direction, shard Shard, blockCount uint32) (*Client, error) {
+	if shard.NodeID == c.transport.NodeID() && class != ClassClient {
+		return c, nil // The link is not used, and the drive's scheduler limits the class.
 	}
+	grant, err := c.Scheduler().Acquire(ctx, rpc.Transfer{
+		Priority: class.LinkPriority(), Direction: direction, Site: erasure.SlotSite(shard.Slot),
+		ByteCount: int(blockCount) * BlockSize, Deadline: startTime.Add(class.computeLinkTimeout()),
+	})
+	if err != nil {
+		return nil, err
+	}
+	scheduled := *c
+	scheduled.grant = grant
+	return &scheduled, nil
 }
 
-func (c *Client) isPaced() bool { return c.pacer != nil && c.pacer.IsEnabled() }
-
 // SplitTransfer returns the block counts of the requests that transfer blockCount consecutive blocks.
-// There is one request unless the pacer is enabled.
+// There is one request unless the node has clients.
 func (c *Client) SplitTransfer(blockCount uint32) []uint32 {
-	if !c.isPaced() || blockCount <= maxPacedRequestBlocks {
+	if !c.Scheduler().HasClients() || blockCount <= maxSharedRequestBlocks {
 		return []uint32{blockCount}
 	}
-	blockCounts := make([]uint32, (blockCount+maxPacedRequestBlocks-1)/maxPacedRequestBlocks)
+	blockCounts := make([]uint32, (blockCount+maxSharedRequestBlocks-1)/maxSharedRequestBlocks)
 	for index := range blockCounts {
 		blockCounts[index] = blockCount / uint32(len(blockCounts)-index)
 		blockCount -= blockCounts[index]
@@ -81,6 +89,18 @@ func newShardRequest(class Class, shard Shard, firstBlock, blockCount uint32) *d
 	}
 }
 
+// recordRequest tells the scheduler of transport about a request of a client. The appends of the change log
+// have ClassClient too, but continue in an idle cluster.
+func recordRequest(transport *rpc.Transport, class Class, extentID uint64) {
+	if class == ClassClient && !cluster.IsRecoveryExtent(extentID) {
+		transport.Scheduler().RecordClientRequest()
+	}
+}
+
+func decodeDriveTime(response *drivepb.BlockStates) time.Duration {
+	return time.Duration(response.GetDriveTimeUs()) * time.Microsecond
+}
+
 func annotateError(shard Shard, err error) error {
 	if err == nil {
 		return nil
@@ -97,6 +117,7 @@ func annotateError(shard Shard, err error) error {
 // syncedEnd is the end of the blocks that the drive acknowledged last for this file, or zero. The result is ErrAbsent
 // if the file has lost synced blocks. A write after them would hide that loss from the inventory.
 func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock, syncedEnd uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
+	recordRequest(c.transport, class, shard.ExtentID)
 	request := newShardRequest(class, shard, firstBlock, syncedEnd)
 	request.Generation = generation
 	request.PrefersLatency = c.prefersLatency
@@ -104,7 +125,8 @@ func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock,
 	if cluster.IsRecoveryExtent(shard.ExtentID) {
 		method = appendRecoveryMethod
 	}
-	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(_ *rpc.Empty, _ rpc.Payload, err error) {
+	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(response *drivepb.BlockStates, _ rpc.Payload, err error) {
+		c.grant.Release(decodeDriveTime(response), err)
 		done(annotateError(shard, err))
 	})
 }
@@ -124,15 +146,22 @@ func (c *Client) ContinueRepair(ctx context.Context, class Class, shard Shard, f
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	if c.pacer != nil {
-		return c.readForPacer(ctx, shard, newShardRequest(class, shard, firstBlock, blockCount))
+	recordRequest(c.transport, class, shard.ExtentID)
+	if c.needsDriveTime(class) {
+		return c.readWithDriveTime(ctx, shard, newShardRequest(class, shard, firstBlock, blockCount))
 	}
 	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	c.grant.Release(0, err)
 	return checkReadResult(shard, blockCount, payload, err)
 }
 
-// readForPacer is Read through ReadAvailable, whose response has the time at the drive.
-func (c *Client) readForPacer(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, error) {
+// needsDriveTime reports whether a read waits for its class's share of the drive, which is no delay of the link.
+func (c *Client) needsDriveTime(class Class) bool {
+	return c.grant != nil && class != ClassClient
+}
+
+// readWithDriveTime is Read through ReadAvailable, whose response has the time at the drive.
+func (c *Client) readWithDriveTime(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, error) {
 	blocks, states, _, err := c.sendReadAvailable(ctx, shard, request)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
@@ -144,17 +173,19 @@ func (c *Client) readForPacer(ctx context.Context, shard Shard, request *drivepb
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
 // the calling goroutine. The result is the argument of CancelRead.
 func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) (readID uint64) {
+	recordRequest(c.transport, class, shard.ExtentID)
 	request := newShardRequest(class, shard, firstBlock, blockCount)
 	request.ReadId = rand.Uint64()
-	if c.pacer != nil {
+	if c.needsDriveTime(class) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			defer cancel()
-			done(c.readForPacer(ctx, shard, request))
+			done(c.readWithDriveTime(ctx, shard, request))
 		}()
 		return request.ReadId
 	}
 	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
+		c.grant.Release(0, err)
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
 	return request.ReadId
@@ -191,14 +222,12 @@ func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstB
 func (c *Client) sendReadAvailable(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, BlockStates, time.Duration, error) {
 	startTime, blockCount := time.Now(), request.BlockCount
 	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, Class(request.Class).Lane(), request, rpc.Payload{})
+	c.grant.Release(decodeDriveTime(response), err)
 	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {
 		payload.Release()
 		return nil, nil, 0, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
 	}
-	transferDuration := time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond
-	if err == nil && c.pacer != nil && erasure.SlotSite(shard.Slot) == c.pacer.Site && shard.NodeID != c.transport.NodeID() {
-		c.pacer.recordTransfer(time.Now(), len(payload.Bytes), transferDuration)
-	}
+	transferDuration := time.Since(startTime) - decodeDriveTime(response)
 	return payload.Buffer, response.GetStates(), transferDuration, annotateError(shard, err)
 }
 

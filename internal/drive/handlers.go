@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
+	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
 	writeRepairMethod    = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](401, "drive.WriteRepair", rpc.StorageNodes)
 	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
@@ -21,7 +21,7 @@ var (
 	trimMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](407, "drive.Trim", rpc.StorageNodes)
 	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles", rpc.StorageNodes)
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups", rpc.StorageNodes)
-	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
+	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
 	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync", rpc.StorageNodes)
 	cancelReadMethod     = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](419, "drive.CancelRead", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	verifyAndFoldMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](450, "drive.VerifyAndFold", rpc.StorageNodes)
@@ -40,6 +40,7 @@ func (s *Service) resolveShardCall(request *drivepb.ShardRequest, payload rpc.Pa
 	if request.Class >= uint32(classCount) || request.Slot >= erasure.MaxWidth {
 		return shardCall{}, fmt.Errorf("%w: class %d, slot %d", ErrInvalidRequest, request.Class, request.Slot)
 	}
+	recordRequest(s.config.Transport, Class(request.Class), request.ExtentId)
 	target, err := s.findDrive(request.DriveId)
 	return shardCall{request, target, fileKey{request.ExtentId, int(request.Slot)}, Class(request.Class), payload.Bytes}, err
 }
@@ -116,7 +117,7 @@ func (s *Service) registerHandlers() {
 }
 
 // handleRecoveryAppend keeps the index and control roles from writing to the extents of objects.
-func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*drivepb.BlockStates]) {
 	if err := checkRecoveryExtent(request.ExtentId); err != nil {
 		serverCall.Payload.Release()
 		serverCall.Fail(err)
@@ -126,13 +127,17 @@ func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall
 }
 
 // handleAppend runs on the connection's goroutine. It hands the receive buffer to the file's queue.
-func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*drivepb.BlockStates]) {
+	startTime := time.Now()
 	done := func(err error) {
 		serverCall.Payload.Release()
-		if err != nil {
+		switch {
+		case err != nil:
 			serverCall.Fail(err)
-		} else {
-			serverCall.Reply(&rpc.Empty{})
+		case Class(request.Class) == ClassClient: // Small objects share its queue, so large ones must yield to that delay too.
+			serverCall.Reply(&drivepb.BlockStates{})
+		default:
+			serverCall.Reply(&drivepb.BlockStates{DriveTimeUs: uint64(time.Since(startTime).Microseconds())})
 		}
 	}
 	call, err := s.resolveShardCall(request, serverCall.Payload)

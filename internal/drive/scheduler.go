@@ -170,12 +170,6 @@ func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
 	return class.getWeight() * max(runningCount, 1)
 }
 
-func (s *scheduler) hasRecentClient(now time.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasRecentClientLocked(now)
-}
-
 func (s *scheduler) hasRecentClientLocked(now time.Time) bool {
 	return now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
 }

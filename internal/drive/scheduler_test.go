@@ -98,11 +98,11 @@ func TestRecoveryAppendIsNoSignOfClients(t *testing.T) {
 		appended := make(chan error, 1)
 		f.Client.Append(drive.ClassClient, shard, 1, 0, 0, rpc.Payload{Bytes: makeBlocks(shard, 0, 1)}, time.Second, func(err error) { appended <- err })
 		f.requireError(<-appended, nil)
-		if f.node.Service.HasRecentClient() {
+		if f.node.Transport.Scheduler().HasClients() {
 			f.Error("the node has a recent client after a recovery append")
 		}
 		f.requireError(f.appendBlocks(0, 1), nil)
-		if !f.node.Service.HasRecentClient() {
+		if !f.node.Transport.Scheduler().HasClients() {
 			f.Error("the node has no recent client after an append of objects")
 		}
 	})

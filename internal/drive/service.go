@@ -152,19 +152,6 @@ func (s *Service) Reports() []*clusterpb.DriveReport {
 	return reports
 }
 
-// HasRecentClient reports whether any drive has served a client within clientIdleTimeout.
-func (s *Service) HasRecentClient() bool {
-	now := time.Now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, opened := range s.drives {
-		if opened.scheduler.hasRecentClient(now) {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *Service) findDrive(driveID uint64) (*drive, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -64,7 +64,7 @@ type appendResult struct {
 	err  error
 }
 
-// sendUnit waits for the pacer before each request of unit, but not for the responses. The last response
+// sendUnit waits for the link before each request of unit, but not for the responses. The last response
 // sends the slot's one result, which has the errors of all requests.
 func (a *Appender) sendUnit(ctx context.Context, slot int, stripeBlock uint32, unit *buffer.Buffer, results chan<- appendResult) {
 	blockCounts := a.Drives.SplitTransfer(uint32(len(unit.Bytes) / drive.BlockSize))
@@ -81,20 +81,25 @@ func (a *Appender) sendUnit(ctx context.Context, slot int, stripeBlock uint32, u
 		}
 	}
 	var blockOffset uint32
+	startTime := time.Now()
 	for _, blockCount := range blockCounts {
-		a.Drives.WaitForPacer(ctx, a.Class, blockCount)
+		drives, err := a.Drives.WaitForLink(ctx, startTime, a.Class, rpc.Send, a.Shards[slot], blockCount)
+		if err != nil {
+			recordResponse(err)
+			continue
+		}
 		blocks := unit.Bytes[blockOffset*drive.BlockSize:][:blockCount*drive.BlockSize]
-		a.sendBlocks(a.Shards[slot], stripeBlock+blockOffset, stripeBlock, rpc.Payload{Buffer: unit, Bytes: blocks}, recordResponse)
+		a.sendBlocks(drives, a.Shards[slot], stripeBlock+blockOffset, stripeBlock, rpc.Payload{Buffer: unit, Bytes: blocks}, recordResponse)
 		blockOffset += blockCount
 	}
 }
 
-func (a *Appender) sendBlocks(shard drive.Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload, done func(error)) {
+func (a *Appender) sendBlocks(drives *drive.Client, shard drive.Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload, done func(error)) {
 	var startTime time.Time
 	if a.Health != nil {
 		startTime = a.Health.StartRequest(shard.DriveID)
 	}
-	a.Drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, syncedEnd, blocks, a.Timeout, func(err error) {
+	drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, syncedEnd, blocks, a.Timeout, func(err error) {
 		if a.Health != nil {
 			a.Health.FinishRequest(shard.DriveID, startTime, err)
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -173,7 +174,7 @@ func (f *fixture) writeSealedRecords(sizes ...int) []storedRecord {
 func (f *fixture) requireReadable(reader *reader.Reader, records ...storedRecord) {
 	f.t.Helper()
 	for _, record := range records {
-		data, err := reader.Read(f.t.Context(), record.Locator, 0, len(record.data))
+		data, err := reader.Read(flow.WithTransferSize(f.t.Context(), int64(len(record.data))), record.Locator, 0, len(record.data))
 		extenttest.RequireNoError(f.t, err)
 		if !bytes.Equal(data.Bytes, record.data) {
 			f.t.Fatalf("record %s at %v has other bytes than were written", record.Key, record.Locator)

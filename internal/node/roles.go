@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/config"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
@@ -133,11 +132,9 @@ func (n *Node) startStorage() {
 	n.storeWitness.SetService(n.driveService)
 	drive.ServeRecoveryAccess(n.Transport, n.environment.Drives)
 	dependencies := n.buildExtentDependencies("background")
-	repackDependencies := dependencies
-	repackDependencies.Drives = n.newRepackClient(dependencies.Site)
-	repackReader := n.startReader(reader.Config{Dependencies: repackDependencies, Background: true, Class: drive.ClassRepack})
+	repackReader := n.startReader(reader.Config{Dependencies: dependencies, Background: true, Class: drive.ClassRepack})
 	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})
-	n.packer = packer.New(repackDependencies, n.writerID)
+	n.packer = packer.New(dependencies, n.writerID)
 	runner := maintenance.NewRunner(maintenance.Dependencies{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
@@ -157,21 +154,9 @@ func (n *Node) startStorage() {
 	n.repairService = repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
 		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
-		Pacer: &drive.LinkPacer{Site: dependencies.Site, IsEnabled: n.driveService.HasRecentClient},
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	})
 	n.addCloser(n.repairService.Close)
-}
-
-// newRepackClient returns the repacker's client of the drives. It has a pacer of its own, because an output would
-// time out behind the concurrent reads of repair. The only storage node of a site cannot measure its link, and has none.
-func (n *Node) newRepackClient(site int) *drive.Client {
-	for _, peer := range n.cluster.Nodes {
-		if peer.Site == n.self.Site && peer.Name != n.self.Name && peer.HasRole(config.RoleStorage) {
-			return n.Drives.WithPacer(&drive.LinkPacer{Site: site, IsEnabled: n.driveService.HasRecentClient})
-		}
-	}
-	return n.Drives
 }
 
 func (n *Node) startGateway() error {

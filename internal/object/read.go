@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -71,6 +72,7 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	if err := object.prefetch.wait(); err != nil {
 		return translateError(err)
 	}
+	ctx = flow.WithTransferSize(ctx, length)
 	for {
 		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))
 		if !errors.Is(err, extent.ErrExtentDeleted) {

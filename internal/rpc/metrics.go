@@ -9,6 +9,7 @@ type metrics struct {
 	receivedBytes      [laneCount]prometheus.Counter
 	connectionFailures prometheus.Counter
 	handshakeFailures  prometheus.Counter
+	linkWaitSeconds    *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -20,6 +21,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		handshakeFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_rpc_handshake_failures_total", Help: "Inbound node connections that failed authentication or the version check.",
 		}),
+		linkWaitSeconds: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tristore_rpc_link_wait_seconds_total", Help: "Time that transfers waited for the scheduler of the node's link.",
+		}, []string{"priority", "direction"}),
 	}
 	receivedBytes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tristore_rpc_received_bytes_total", Help: "Bytes of the frames received from other nodes.",

@@ -1,7 +1,8 @@
 // Package rpc is the authenticated, multiplexed transport between nodes.
 //
 // A Transport opens one connection for each peer and lane that it sends to. Requests flow from the
-// dialer to the listener and replies flow back. Method gives typed calls and handlers.
+// dialer to the listener and replies flow back. Method gives typed calls and handlers. Callers
+// of large transfers first wait for the Scheduler.
 //
 // Invariants:
 //  1. A request is delivered at most once; the transport never retries one.
@@ -80,10 +81,11 @@ type dispatchFunc func(*inboundConnection, frame)
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
 type Transport struct {
-	config   Config
-	metrics  *metrics
-	handlers [methodCount]atomic.Pointer[dispatchFunc]
-	peers    sync.Map // node ID to *peer
+	config    Config
+	metrics   *metrics
+	scheduler *Scheduler
+	handlers  [methodCount]atomic.Pointer[dispatchFunc]
+	peers     sync.Map // node ID to *peer
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -103,6 +105,7 @@ func New(config Config) *Transport {
 	}
 	config.Versions = cmp.Or(config.Versions, release.SupportedVersions())
 	t := &Transport{config: config, metrics: newMetrics(config.Registerer)}
+	t.scheduler = newScheduler(t.metrics.linkWaitSeconds)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if config.Listener != nil {
 		t.goroutines.Go(t.acceptConnections)
@@ -112,6 +115,9 @@ func New(config Config) *Transport {
 
 // NodeID returns the ID of the local node.
 func (t *Transport) NodeID() uint32 { return t.config.NodeID }
+
+// Scheduler returns the scheduler of the node's link.
+func (t *Transport) Scheduler() *Scheduler { return t.scheduler }
 
 // Close fails the outstanding calls, cancels the handlers' contexts and waits for the handlers.
 // It may be called more than once, but not from a handler or a callback.

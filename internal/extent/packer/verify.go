@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // Verify reads every block of every slot from the medium, and decodes none. It calls visit, in order, with
@@ -69,13 +71,16 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 	return visitRecords(header, windows, visit)
 }
 
-// readUnit fills unit from the drive of slot, and waits for the pacer before each request.
+// readUnit fills unit from the drive of slot, and waits for the link before each request.
 func (e *Extent) readUnit(ctx context.Context, slot int, header format.UnitHeader, unit []byte) error {
 	var blockOffset uint32
 	for _, blockCount := range e.Drives.SplitTransfer(header.BlockCount) {
-		e.Drives.WaitForPacer(ctx, drive.ClassRepack, blockCount)
+		drives, err := e.Drives.WaitForLink(ctx, time.Now(), drive.ClassRepack, rpc.Receive, e.shards[slot], blockCount)
+		if err != nil {
+			return err
+		}
 		readCtx, cancel := context.WithTimeout(ctx, driveTimeout)
-		blocks, err := e.Drives.Read(readCtx, drive.ClassRepack, e.shards[slot], header.StripeBlock+blockOffset, blockCount)
+		blocks, err := drives.Read(readCtx, drive.ClassRepack, e.shards[slot], header.StripeBlock+blockOffset, blockCount)
 		cancel()
 		if err != nil {
 			return err

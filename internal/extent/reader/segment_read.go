@@ -50,12 +50,13 @@ type fetch struct {
 // unavailable, fails or is late are decoded from the same blocks of the rest of their triple. If those
 // are unavailable, fail or are late too, or without local parity, k other slots are asked. The first way wins.
 type segmentRead struct {
-	reader     *Reader
-	clusterMap *cluster.Map
-	extentID   uint64
-	geometry   erasure.Geometry
-	driveIDs   []uint64
-	rebuilding erasure.SlotSet // These may lack the shard. The further round trip is risked only to save k reads.
+	reader      *Reader
+	clusterMap  *cluster.Map
+	extentID    uint64
+	geometry    erasure.Geometry
+	driveIDs    []uint64
+	rebuilding  erasure.SlotSet // These may lack the shard. The further round trip is risked only to save k reads.
+	waitForLink linkWaiter
 
 	unresolved []format.Segment
 	windows    []format.BlockWindow // By slot, for the resolved segments.
@@ -120,14 +121,17 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 			avoided = avoided.With(slot)
 		}
 	}
+	s.waitForLink = r.scheduleRead(ctx, blockCount)
 	for _, needed := range s.unresolved {
 		if !avoided.Contains(needed.Slot) {
-			requested := s.includeSourceBlocks(needed, avoided)
-			r.config.Drives.WaitForPacer(ctx, r.class, requested.Blocks.Count())
-			s.startFetch(requested)
+			s.startFetch(s.includeSourceBlocks(needed, avoided))
 		} else {
 			slots = slots.Union(s.geometry.LocalSources(needed.Slot))
 		}
+	}
+	// The hedge delay begins after the first fetches have waited for the link.
+	if err := s.resolveSegments(); err != nil {
+		return err
 	}
 
 	delay := r.hedger.StartRead(slots, blockCount, r.config.Background)
@@ -406,11 +410,16 @@ func (s *segmentRead) startFetch(requested format.Segment) {
 	r, started := s.reader, &fetch{Segment: requested}
 	s.fetches = append(s.fetches, started)
 	shard := s.locateShard(requested.Slot)
+	drives, err := s.waitForLink(shard, requested.Blocks.Count())
+	if err != nil {
+		started.isCancelled = true // It was never sent, and run returns the same error.
+		return
+	}
 	r.metrics.shardReads.Inc()
 	r.metrics.shardReadBytes.Add(float64(requested.Blocks.Count() * drive.BlockSize))
 	// The request outlives the read, so that a stalled drive is noticed.
 	startTime := r.health.StartRequest(shard.DriveID)
-	started.readID = r.config.Drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
+	started.readID = drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
 		started.result, started.err = result, err
 		r.health.FinishRequest(shard.DriveID, startTime, err)
 		if err == nil {

@@ -74,7 +74,7 @@ func (f *fixture) startRepair(node *drivetest.Node) {
 	f.Cleanup(reader.Close)
 	f.services[node.ID] = Start(Config{
 		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: seal.New(dependencies), Reader: reader,
-		Clock: virtualClock{}, Pacer: &drive.LinkPacer{Site: int(f.Source.Map().Nodes[node.ID].Site), IsEnabled: node.Service.HasRecentClient},
+		Clock: virtualClock{},
 		Hook: func(point fault.Point) {
 			if hook := f.hook.Load(); hook != nil {
 				hook.Reach(point)

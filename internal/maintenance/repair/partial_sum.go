@@ -118,8 +118,8 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 
 // addPartialSums returns windowBytes of the primary shard and then of each secondary one, unless sources have failed.
 func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowBytes int) (windows rpc.Payload, failed erasure.SlotSet) {
-	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * drive.MaxTransferInterval
-	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxPacingDelay)
+	const maxLinkWait = time.Minute // Of the source reads at the node that computes a sum.
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxLinkWait)
 	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup

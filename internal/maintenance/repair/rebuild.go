@@ -114,14 +114,10 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 	var failure error // A drive that failed once is not awaited again for every unit.
 	reader.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
 		if failure == nil {
-			blockCount := uint32(len(blocks) / drive.BlockSize)
-			if shard.NodeID != r.destination.NodeID {
-				r.service.drives.WaitForPacer(ctx, r.class, blockCount)
-			}
-			startTime := time.Now()
-			states, failure = r.service.readBlocks(ctx, r.class, shard, firstBlock, blocks)
+			var latency time.Duration
+			states, latency, failure = r.service.readBlocks(ctx, r.class, shard, firstBlock, blocks)
 			if shard != r.destination {
-				r.service.latencies.recordLatency(shard.DriveID, time.Since(startTime))
+				r.service.latencies.recordLatency(shard.DriveID, latency)
 			}
 		}
 		return states, failure

@@ -82,8 +82,6 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
-	// Pacer spaces the source reads, which leaves most of the link to clients.
-	Pacer *drive.LinkPacer
 	// QuarantineFile keeps the quarantines of the files whose slots have moved.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
@@ -113,7 +111,7 @@ type maintainedGroups struct {
 func Start(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		config: config, drives: drive.NewClient(config.Transport).WithPacer(config.Pacer), metrics: newMetrics(config.Registerer),
+		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
 		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), workers: worker.NewGroup(),
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)

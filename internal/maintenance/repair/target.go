@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // target is a validated repairpb.Target.
@@ -49,43 +50,46 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	latenciesMs = make([]uint32, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
-		t.service.drives.WaitForPacer(ctx, t.class, blockCount)
-		if ctx.Err() != nil {
-			break
-		}
 		readers.Go(func() {
-			startTime := time.Now()
-			buffers[slot] = t.readSource(ctx, slot, firstBlock, blockCount)
-			latenciesMs[slot] = uint32(time.Since(startTime).Milliseconds())
+			var latency time.Duration
+			buffers[slot], latency = t.readSource(ctx, slot, firstBlock, blockCount)
+			latenciesMs[slot] = uint32(latency.Milliseconds())
 		})
 	}
 	readers.Wait()
 	return buffers, latenciesMs
 }
 
-func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {
-	blocks, states, err := t.service.readShard(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
+func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) (*buffer.Buffer, time.Duration) {
+	blocks, states, latency, err := t.service.readShard(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
-		return nil
+		return nil, latency
 	}
-	return blocks
+	return blocks, latency
 }
 
 // readShard reads blocks with their states.
-func (s *Service) readShard(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
+// readShard also returns the latency of the read, without its wait for this node's link.
+func (s *Service) readShard(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, time.Duration, error) {
+	drives, err := s.drives.WaitForLink(ctx, time.Now(), class, rpc.Receive, shard, blockCount)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.drives.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
+	blocks, states, err := drives.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
+	return blocks, states, time.Since(startTime), err
 }
 
-// readBlocks fills blocks from shard, and returns their states.
-func (s *Service) readBlocks(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
-	read, states, err := s.readShard(ctx, class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
+// readBlocks fills blocks from shard, and returns their states and the latency of readShard.
+func (s *Service) readBlocks(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock uint32, blocks []byte) (drive.BlockStates, time.Duration, error) {
+	read, states, latency, err := s.readShard(ctx, class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
 	if err == nil {
 		copy(blocks, read.Bytes)
 		read.Release()
 	}
-	return states, err
+	return states, latency, err
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 func TestLargeUploadDoesNotDelaySmallRecordsOnSharedDrives(t *testing.T) {
@@ -42,10 +44,9 @@ func TestLargeUploadDoesNotDelaySmallRecordsOnSharedDrives(t *testing.T) {
 	})
 }
 
-// repackRecords reads inputs, writes them as one stripe and verifies it, all through drives.
-func (f *fixture) repackRecords(drives *drive.Client, inputs []storedRecord) {
+// repackRecords reads inputs, writes them as one stripe and verifies it.
+func (f *fixture) repackRecords(inputs []storedRecord) {
 	ctx, dependencies := f.t.Context(), f.dependencies
-	dependencies.Drives = drives
 	var entries []format.RecordEntry
 	for _, input := range inputs {
 		entries = append(entries, input.RecordEntry)
@@ -60,35 +61,66 @@ func (f *fixture) repackRecords(drives *drive.Client, inputs []storedRecord) {
 	extenttest.RequireNoError(f.t, output.Verify(ctx, func(format.RecordEntry, []byte) error { return nil }))
 }
 
-func TestRepackingDoesNotDelayReadsOnSharedLink(t *testing.T) {
-	const maxPacedLatency = 50 * time.Millisecond
-	for _, isPaced := range []bool{false, true} {
-		runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
-			records := f.writeSealedRecords(slices.Repeat([]int{1_000_000}, 8)...)
-			f.Network.SetBandwidth(50e6, f.Transport.NodeID())
-			shard := drive.LocateShard(f.Source.Map(), records[0].Locator.ExtentId, 0)
-			ctx, cancel := context.WithCancel(t.Context())
-			var maxLatency time.Duration
-			var reads sync.WaitGroup
-			reads.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					startTime := time.Now()
-					blocks, err := f.Client.Read(t.Context(), drive.ClassClient, shard, 0, 12)
-					if err != nil {
-						t.Error(err)
-					}
-					blocks.Release()
-					maxLatency = max(maxLatency, time.Since(startTime))
-				}
-			})
-			f.repackRecords(f.Client.WithPacer(&drive.LinkPacer{IsEnabled: func() bool { return isPaced }}), records)
-			cancel()
-			reads.Wait()
-			if (maxLatency <= maxPacedLatency) != isPaced {
-				t.Errorf("isPaced is %v and the slowest read takes %v, expected at most %v only with pacing", isPaced, maxLatency, maxPacedLatency)
-			}
-		})
+// probeReads reads 48 KiB every 10 ms while task runs, and returns the longest latency.
+func (f *fixture) probeReads(record storedRecord, task func()) (maxLatency time.Duration) {
+	shard := drive.LocateShard(f.Source.Map(), record.Locator.ExtentId, 0)
+	read := func() {
+		startTime := time.Now()
+		f.Client.Scheduler().RecordSmallTransfer(rpc.Receive, 0)
+		blocks, err := f.Client.Read(f.t.Context(), drive.ClassClient, shard, 0, 12)
+		if err != nil {
+			f.t.Error(err)
+		}
+		blocks.Release()
+		maxLatency = max(maxLatency, time.Since(startTime))
 	}
+	read()
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer cancel()
+	reads.Go(func() {
+		for timing.Sleep(ctx, 10*time.Millisecond) {
+			read()
+		}
+	})
+	task()
+	return
+}
+
+func TestRepackingDoesNotDelayReadsOnSharedLink(t *testing.T) {
+	const expected = 50 * time.Millisecond
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(slices.Repeat([]int{1_000_000}, 8)...)
+		f.Network.SetBandwidth(50e6, f.Transport.NodeID())
+		if actual := f.probeReads(records[0], func() { f.repackRecords(records) }); actual > expected {
+			t.Errorf("the slowest read takes %v, expected at most %v", actual, expected)
+		}
+	})
+}
+
+func TestLargeDownloadsFillASlowLinkWithoutBlockingSmallReads(t *testing.T) {
+	const bytesPerSecond, recordCount, expectedLatency = 30_000_000, 16, 200 * time.Millisecond
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(slices.Repeat([]int{format.MaxRecordSize}, recordCount)...)
+		f.Network.SetBandwidth(bytesPerSecond, f.Transport.NodeID())
+		reader := f.startReader(readerConfig{})
+		startTime := time.Now()
+		latency := f.probeReads(records[0], func() {
+			var downloads sync.WaitGroup
+			for _, record := range records {
+				downloads.Go(func() { f.requireReadable(reader, record) })
+			}
+			downloads.Wait()
+		})
+		if latency > expectedLatency {
+			t.Errorf("the slowest small read takes %v, expected at most %v", latency, expectedLatency)
+		}
+		const transferTime = recordCount * format.MaxRecordSize * time.Second / bytesPerSecond
+		if actual := time.Since(startTime); actual > transferTime*12/10 {
+			t.Errorf("the downloads take %v, expected at most 20%% more than %v", actual, transferTime)
+		}
+	})
 }
 
 func TestSplitUnitIsSyncedOnlyIfEveryRequestSucceeds(t *testing.T) {
@@ -96,6 +128,8 @@ func TestSplitUnitIsSyncedOnlyIfEveryRequestSucceeds(t *testing.T) {
 	// Operations are numbered from 1, so none fails in the first iteration.
 	for failedOperation := range int64(operationCount + 1) {
 		runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+			f.writeSealedRecords(100)                          // Transfers are split only beside clients.
+			f.Network.SetBandwidth(50e6, f.Transport.NodeID()) // The drive would merge requests that arrive together.
 			var writeCount atomic.Int64
 			f.Nodes[0].Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
 				if operation == drivefs.OperationWrite && strings.HasPrefix(name, "shards/") && writeCount.Add(1) == failedOperation {
@@ -104,7 +138,6 @@ func TestSplitUnitIsSyncedOnlyIfEveryRequestSucceeds(t *testing.T) {
 				return nil
 			})
 			ctx, dependencies := t.Context(), f.dependencies
-			dependencies.Drives = f.Client.WithPacer(&drive.LinkPacer{IsEnabled: func() bool { return true }})
 			output, err := packer.New(dependencies, 1).Open(ctx, cluster.AllocationRequest{RepackWidth: 12})
 			extenttest.RequireNoError(t, err)
 			defer output.Close(ctx)
