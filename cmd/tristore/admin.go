@@ -16,6 +16,7 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/placement"
 )
 
@@ -58,8 +59,11 @@ func newAdminCommand() *cobra.Command {
 	command.Long = `Inspect and operate a cluster.
 
 The commands call the admin listener of the first control node in the cluster file that answers, with
-the root key in the security directory. $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY select another
-administrator's key; with them and --endpoint, no cluster file is needed.
+the admin certificate or the root key in the security directory. $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY
+select an administrator's key in place of both; with them and --endpoint, no cluster file is needed.
+
+Only the admin certificate can shorten a period that protects data, such as quarantine_period, force an
+erasure, accept data loss, reset the cluster time, or grant the bypass of governance retention.
 
 A TARGET is a site, SITE/RACK, a node, NODE:PATH of a drive, or a drive ID.
 
@@ -92,9 +96,14 @@ func (f *adminFlags) connect() (*adminapi.Client, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("--config: %w", err)
 	}
+	var credentials *pki.Credentials
 	if client.AccessKey == "" {
+		credentials, err = cluster.LoadAdminCredentials()
+		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
+			return nil, err
+		}
 		rootKey, err := cluster.LoadRootKey()
-		if err != nil {
+		if err != nil && (credentials == nil || !errors.Is(err, os.ErrNotExist)) {
 			return nil, fmt.Errorf("%w; or set $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY", err)
 		}
 		client.AccessKey, client.SecretKey = rootKey.AccessKey, rootKey.SecretKey
@@ -109,7 +118,7 @@ func (f *adminFlags) connect() (*adminapi.Client, error) {
 			return nil, err
 		}
 	}
-	transport, err := cluster.NewAdminTransport(adminConnectTimeout)
+	transport, err := cluster.NewAdminTransport(adminConnectTimeout, credentials)
 	if err != nil {
 		return nil, err
 	}

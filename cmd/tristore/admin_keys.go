@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +12,16 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 )
 
-const scopeSyntax = "ACCESS:BUCKET[/PREFIX], where ACCESS is r (read), w (write and delete), p (put only), rw or rp, and BUCKET may be *"
+const scopeSyntax = "ACCESS:BUCKET[/PREFIX], where ACCESS is any of r (read), w (write and delete), p (put only), " +
+	"v (delete versions), l (lock) and b (bypass governance retention), and BUCKET may be *"
+
+// scopeRights has the letter of each right of a scope.
+const scopeRights = "rwpvlb"
+
+// listScopeRights returns the fields of scope in the order of scopeRights.
+func listScopeRights(scope *adminapi.Scope) []*bool {
+	return []*bool{&scope.Read, &scope.Write, &scope.Put, &scope.DeleteVersions, &scope.Lock, &scope.BypassGovernance}
+}
 
 func newKeysCommand(flags *adminFlags) *cobra.Command {
 	list := adminAction[adminapi.KeyList]{
@@ -26,24 +34,36 @@ func newKeysCommand(flags *adminFlags) *cobra.Command {
 			rows.flush()
 		},
 	}.attach(flags, &cobra.Command{Use: "list", Short: "List the access keys"})
-	rotate := newKeyAction(adminapi.RotateKey).attach(flags, &cobra.Command{
-		Use: "rotate ACCESS_KEY", Short: "Create a key with the same rights; revoke the old one once its users have switched", Args: cobra.ExactArgs(1),
-	})
-	revoke := newKeyAction(adminapi.RevokeKey).attach(flags, &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a key permanently", Args: cobra.ExactArgs(1)})
-	return newCommandGroup("keys", "Manage access keys", list, newCreateKeyCommand(flags), rotate, revoke, newScopeKeyCommand(flags))
-}
-
-func newKeyAction(endpoint adminapi.Endpoint[adminapi.KeyRequest, adminapi.AccessKey]) adminAction[adminapi.AccessKey] {
-	return adminAction[adminapi.AccessKey]{
+	rotate := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
-			return endpoint.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0]})
+			return adminapi.RotateKey.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0]})
 		},
 		print: printKey,
-	}
+	}.attach(flags, &cobra.Command{
+		Use: "rotate ACCESS_KEY", Short: "Create a key with the same rights; revoke the old one once its users have switched", Args: cobra.ExactArgs(1),
+	})
+	return newCommandGroup("keys", "Manage access keys", list, newCreateKeyCommand(flags), rotate, newRevokeKeyCommand(flags), newScopeKeyCommand(flags))
+}
+
+func newRevokeKeyCommand(flags *adminFlags) *cobra.Command {
+	var createdSince time.Time
+	command := adminAction[adminapi.AccessKey]{
+		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
+			return adminapi.RevokeKey.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0], CreatedSince: createdSince})
+		},
+		print: printKey,
+	}.attach(flags, &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a key permanently", Args: cobra.ExactArgs(1)})
+	command.Flags().TimeVar(&createdSince, "created-since", time.Time{}, []string{time.RFC3339},
+		"also revoke every key created since this `time`, such as 2027-01-08T09:30:00Z; needs the admin certificate")
+	return command
+}
+
+func registerBypassFlag(command *cobra.Command, bypassesGovernance *bool) {
+	command.Flags().BoolVar(bypassesGovernance, "bypass-governance", false, "let a key without scopes bypass governance retention; needs the admin certificate")
 }
 
 func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
-	var isAdmin, isReadOnlyAdmin bool
+	var isAdmin, isAdminOnly, isReadOnlyAdmin, bypassesGovernance bool
 	var scopeTexts []string
 	command := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
@@ -53,6 +73,7 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 			}
 			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{
 				Owner: arguments[0], Admin: isAdmin, ReadOnlyAdmin: isReadOnlyAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0 && !isReadOnlyAdmin,
+				AdminOnly: isAdminOnly, BypassGovernance: bypassesGovernance,
 			})
 		},
 		print: printKey,
@@ -61,13 +82,15 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 		Example: "  tristore admin keys create root --scope rw:photos/2027/ --scope r:photos",
 	})
 	command.Flags().BoolVar(&isAdmin, "admin", false, "also allow the admin API")
+	command.Flags().BoolVar(&isAdminOnly, "admin-only", false, "allow the admin API, and no S3 request")
 	command.Flags().BoolVar(&isReadOnlyAdmin, "read-only-admin", false, "allow only the dashboard and the admin commands that change nothing")
 	command.Flags().StringArrayVar(&scopeTexts, "scope", nil, "restrict the key to "+scopeSyntax+"; repeatable")
+	registerBypassFlag(command, &bypassesGovernance)
 	return command
 }
 
 func newScopeKeyCommand(flags *adminFlags) *cobra.Command {
-	var isUnrestricted bool
+	var isUnrestricted, bypassesGovernance bool
 	command := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
 			scopes, err := parseScopes(arguments[1:])
@@ -77,7 +100,7 @@ func newScopeKeyCommand(flags *adminFlags) *cobra.Command {
 			if err != nil {
 				return adminapi.AccessKey{}, err
 			}
-			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{ID: arguments[0], Scopes: scopes, Unrestricted: isUnrestricted})
+			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{ID: arguments[0], Scopes: scopes, Unrestricted: isUnrestricted, BypassGovernance: bypassesGovernance})
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
@@ -85,6 +108,7 @@ func newScopeKeyCommand(flags *adminFlags) *cobra.Command {
 		Long: "Replace the scopes of a key.\n\nA SCOPE is " + scopeSyntax + ".",
 	})
 	command.Flags().BoolVar(&isUnrestricted, "unrestricted", false, "remove all scopes")
+	registerBypassFlag(command, &bypassesGovernance)
 	return command
 }
 
@@ -94,38 +118,42 @@ func parseScopes(texts []string) ([]adminapi.Scope, error) {
 		access, resource, _ := strings.Cut(text, ":")
 		bucket, prefix, _ := strings.Cut(resource, "/")
 		access = strings.ToLower(access)
-		if bucket == "" || !slices.Contains([]string{"r", "w", "p", "rw", "rp"}, access) {
+		if bucket == "" || access == "" || strings.Trim(access, scopeRights) != "" {
 			return nil, fmt.Errorf("scope %q: expected %s", text, scopeSyntax)
 		}
-		scopes = append(scopes, adminapi.Scope{
-			Bucket: bucket, Prefix: prefix,
-			Read: strings.Contains(access, "r"), Write: strings.Contains(access, "w"), Put: strings.Contains(access, "p"),
-		})
+		scope := adminapi.Scope{Bucket: bucket, Prefix: prefix}
+		for index, right := range listScopeRights(&scope) {
+			*right = strings.Contains(access, scopeRights[index:index+1])
+		}
+		scopes = append(scopes, scope)
 	}
 	return scopes, nil
 }
 
 func describeRights(key adminapi.AccessKey) string {
+	var bypassText string
+	if key.BypassGovernance {
+		bypassText = "; bypasses governance retention"
+	}
 	switch {
 	case key.Revoked:
 		return "revoked"
+	case key.AdminOnly:
+		return "administrator without S3 access"
 	case key.Admin:
-		return "administrator"
+		return "administrator" + bypassText
 	case key.ReadOnlyAdmin:
 		return "read-only administrator"
 	case len(key.Scopes) == 0:
-		return "all of the owner's buckets"
+		return "all of the owner's buckets" + bypassText
 	}
 	var texts []string
 	for _, scope := range key.Scopes {
 		var access string
-		if scope.Read {
-			access = "r"
-		}
-		if scope.Write {
-			access += "w"
-		} else if scope.Put {
-			access += "p"
+		for index, right := range listScopeRights(&scope) {
+			if *right {
+				access += scopeRights[index : index+1]
+			}
 		}
 		texts = append(texts, access+":"+scope.Bucket+"/"+scope.Prefix)
 	}

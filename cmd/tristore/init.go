@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +15,8 @@ func newInitCommand() *cobra.Command {
 	var configPath string
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Validate a cluster file and generate its certificates and root access key",
-		Long: `Validate a cluster file and generate its certificates and root access key.
+		Short: "Validate a cluster file and generate its certificates and keys",
+		Long: `Validate a cluster file and generate its certificates and keys.
 
 Nothing that exists is replaced. Run it again after adding nodes to the file, to issue their
 certificates.`,
@@ -29,18 +30,22 @@ certificates.`,
 			if err != nil {
 				return err
 			}
+			var s3KeyNotice string
+			if _, err := os.Stat(cluster.S3KeyPath()); err == nil {
+				s3KeyNotice = fmt.Sprintf("The key for S3 clients is in %s.\n", cluster.S3KeyPath())
+			}
 			fmt.Fprintf(command.OutOrStdout(), `%[1]s is valid: %[2]d nodes in sites %[3]q.
 Issued %[4]d certificates in %[5]s.
-The root access key is in %[6]s.
-
+The root key, for administration, is in %[6]s.
+%[7]s
 Copy to each node: the cluster file, ca.crt, NAME.crt and NAME.key; to nodes with the control role,
-root-key.json too. Keep ca.key and admin.key private. Then run on each node:
+root-key.json too. Keep ca.key and admin.key off the nodes. Then run on each node:
 
   tristore server --config %[1]s --node NAME
 
 A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log
 for a file that permits the creation.
-`, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath())
+`, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath(), s3KeyNotice)
 			return nil
 		},
 	}

@@ -10,13 +10,13 @@ import (
 
 // writeAuditRecord logs who asked for which change, and the outcome. Refused requests are logged too.
 func (s *Service) writeAuditRecord(r *http.Request, requestID string, request, response any, err error) {
-	accessKeyID, _, _ := r.BasicAuth()
+	requester := getRequester(r.Context())
 	outcome := slog.Any("error", err)
 	if err == nil {
 		outcome = slog.String("response", s.formatWithoutSecret(response))
 	}
-	s.Logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", accessKeyID, "client", r.RemoteAddr,
-		"request", s.formatWithoutSecret(request), outcome)
+	s.Logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", requester.AccessKeyID, "client", r.RemoteAddr,
+		"admin_certificate", requester.HasCertificate, "request", s.formatWithoutSecret(request), outcome)
 }
 
 // formatWithoutSecret also omits the ID of an unknown key, which may be a misplaced secret.

@@ -25,6 +25,9 @@ func checkErasurePeriod(m *cluster.Map) error {
 }
 
 func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
+	if err := requireCertificate(ctx, true, "forcing an erasure"); err != nil {
+		return adminapi.Empty{}, err
+	}
 	if _, err := s.Control.WaitForTime(ctx); err != nil {
 		return adminapi.Empty{}, err
 	}

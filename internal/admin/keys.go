@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -14,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Every node caches every key, so their size is limited.
@@ -52,25 +54,32 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 
 func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
 	if request.ID != "" || request.Secret != "" || request.Revoked {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, read_only_admin, unrestricted and scopes", errInvalid)
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, admin_only, read_only_admin, unrestricted, bypass_governance and scopes", errInvalid)
 	}
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
 	}
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) {
-		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin, ReadOnlyAdmin: request.ReadOnlyAdmin}
-		return key, setScopes(m, key, request.Scopes, request.Unrestricted || request.Admin)
+		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin || request.AdminOnly, ReadOnlyAdmin: request.ReadOnlyAdmin}
+		key.AdminOnly, key.BypassGovernance = request.AdminOnly, request.BypassGovernance
+		return key, setScopes(m, key, request.Scopes, request.Unrestricted || key.Admin)
 	})
 }
 
 // rotateKey creates a key with the rights of another, which stays valid until it is revoked.
 func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	if !request.CreatedSince.IsZero() {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: only a revocation takes created_since", errInvalid)
+	}
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) { return copyActiveKey(m, request.ID) })
 }
 
 func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
 	if err := s.checkKeysKnown(); err != nil {
 		return adminapi.AccessKey{}, err
+	}
+	if !request.CreatedSince.IsZero() {
+		return s.revokeKeysSince(ctx, request)
 	}
 	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		if m.AccessKeys[request.ID].GetRevoked() {
@@ -80,9 +89,7 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 		if err != nil {
 			return nil, err
 		}
-		key.Revoked = true
-		key.Scopes = nil // They would count toward the limit of the map.
-		change := &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}
+		change := &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{state.CopyAsRevoked(key)}}
 		if !key.Admin {
 			return change, nil
 		}
@@ -98,13 +105,39 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), s.confirmWithdrawal(ctx, err)
 }
 
+// revokeKeysSince also acts if the map lacks the named key, because its holder may have revoked it and many others.
+func (s *Service) revokeKeysSince(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	if err := requireCertificate(ctx, true, "revoking keys by their creation time"); err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	m, err := s.Control.RefreshMap(ctx)
+	if err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	if !m.Supports(release.BulkRevocation) {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: created_since needs cluster version %d, and the cluster is at %d", errRefused, release.BulkRevocation, m.ClusterVersion())
+	}
+	key := m.AccessKeys[request.ID] // An unknown ID may be a misplaced secret, so it stays out of the log of control.
+	if err := s.confirmWithdrawal(ctx, s.Control.RevokeKeys(ctx, key.GetId(), request.CreatedSince)); err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	if key == nil {
+		return adminapi.AccessKey{}, fmt.Errorf("the keys created since %s are revoked, but the named access key was %w", request.CreatedSince.Format(time.RFC3339), errNotFound)
+	}
+	return describeKey(state.CopyAsRevoked(key)), nil
+}
+
 func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {
 	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		key, err := copyActiveKey(m, request.ID)
 		if err != nil {
 			return nil, err
 		}
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(m, key, request.Scopes, request.Unrestricted)
+		key.BypassGovernance = request.BypassGovernance
+		if err := setScopes(m, key, request.Scopes, request.Unrestricted); err != nil {
+			return nil, err
+		}
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, checkGrant(ctx, m, key)
 	})
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), s.confirmWithdrawal(ctx, err)
 }
@@ -121,7 +154,7 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, state.MaxActiveKeys)
 		}
 		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, nil
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, checkGrant(ctx, m, key)
 	})
 	described := describeKey(s.Control.Map().AccessKeys[credentials.AccessKey])
 	described.Secret = credentials.SecretKey
@@ -137,6 +170,9 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
 func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
+	if key.BypassGovernance && (key.ReadOnlyAdmin || key.AdminOnly || len(scopes) > 0) {
+		return fmt.Errorf("%w: bypass_governance needs a key with S3 access and without scopes; a scope has its own", errInvalid)
+	}
 	if key.ReadOnlyAdmin {
 		if isUnrestricted || len(scopes) > 0 {
 			return fmt.Errorf("%w: a read-only administrator's key takes no other right", errInvalid)
@@ -154,8 +190,11 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 	}
 	key.Scopes = nil
 	for index, scope := range scopes {
-		if !scope.Read && !scope.Write && !scope.Put || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
-			return fmt.Errorf("%w: scope %d sets none of read, write and put, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
+		if scope.BypassGovernance && !scope.DeleteVersions && !scope.Lock {
+			return fmt.Errorf("%w: scope %d bypasses governance retention, which has no effect without the right to delete versions or to lock", errInvalid, index+1)
+		}
+		if scope == (adminapi.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix}) || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
+			return fmt.Errorf("%w: scope %d sets none of read, write, put, delete_versions and lock, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
 		}
 		switch scope.Bucket {
 		case "":
@@ -171,7 +210,10 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 			return fmt.Errorf("%w: scope %d names bucket %q of owner %q, which a key of owner %q cannot access",
 				errInvalid, index+1, bucket.Name, bucket.Owner, key.Owner)
 		}
-		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
+		key.Scopes = append(key.Scopes, &clusterpb.Scope{
+			Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put,
+			DeleteVersions: scope.DeleteVersions, Lock: scope.Lock, BypassGovernance: scope.BypassGovernance,
+		})
 	}
 	return nil
 }
@@ -181,10 +223,14 @@ func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
 		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, ReadOnlyAdmin: key.GetReadOnlyAdmin(),
-		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin() && !key.GetRevoked(),
+		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin() && !key.GetAdminOnly() && !key.GetRevoked(),
+		AdminOnly:    key.GetAdminOnly(), BypassGovernance: key.GetBypassGovernance(),
 	}
 	for _, scope := range key.GetScopes() {
-		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
+		described.Scopes = append(described.Scopes, adminapi.Scope{
+			Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put,
+			DeleteVersions: scope.DeleteVersions, Lock: scope.Lock, BypassGovernance: scope.BypassGovernance,
+		})
 	}
 	return described
 }

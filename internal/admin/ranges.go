@@ -87,7 +87,7 @@ func (s *Service) splitRanges(ctx context.Context, request adminapi.SplitRequest
 	if err != nil {
 		return adminapi.Empty{}, err
 	}
-	if !s.Control.Map().IsKeyActive(getRequesterKey(ctx).GetId()) { // findBucket has refreshed the map.
+	if getRequester(ctx).isRevoked(s.Control.Map()) { // findBucket has refreshed the map.
 		return adminapi.Empty{}, errRevoked
 	}
 	keys := make([]index.Key, len(request.Keys))

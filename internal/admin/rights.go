@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // maxArchiveAttempts waits of the control leader outlast the move of its log to another placement group.
@@ -18,27 +21,76 @@ const maxArchiveAttempts = 4
 var (
 	errReadOnly = errors.New("a read-only administrator's key does not allow this request")
 	errRevoked  = errors.New("the access key of this request was revoked")
+
+	errNeedsCertificate = errors.New("needs the admin certificate")
 )
 
-type accessKeyContextKey struct{}
-
-// AttachKey returns a copy of r that carries the key that authenticated it.
-func AttachKey(r *http.Request, key *clusterpb.AccessKey) *http.Request {
-	return r.WithContext(context.WithValue(r.Context(), accessKeyContextKey{}, key))
+// Requester is the authenticated sender of a request. With only AccessKeyID, it may change nothing.
+type Requester struct {
+	// AccessKeyID is the key whose revocation cancels the request. It is empty if the certificate authenticated the request.
+	AccessKeyID string
+	// HasFullKey allows every request that cannot destroy data before its owner can react.
+	HasFullKey bool
+	// HasCertificate allows every request. The admin certificate is on no node, and no access key can revoke it.
+	HasCertificate bool
 }
 
-// getRequesterKey returns the key that AttachKey has attached, or nil.
-func getRequesterKey(ctx context.Context) *clusterpb.AccessKey {
-	key, _ := ctx.Value(accessKeyContextKey{}).(*clusterpb.AccessKey)
-	return key
+func (r Requester) canChangeCluster() bool { return r.HasFullKey || r.HasCertificate }
+
+func (r Requester) isRevoked(m *cluster.Map) bool {
+	return r.AccessKeyID != "" && !m.IsKeyActive(r.AccessKeyID)
+}
+
+type requesterContextKey struct{}
+
+// AttachRequester returns a copy of r that carries its requester.
+func AttachRequester(r *http.Request, requester Requester) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), requesterContextKey{}, requester))
+}
+
+func getRequester(ctx context.Context) Requester {
+	requester, _ := ctx.Value(requesterContextKey{}).(Requester)
+	return requester
+}
+
+// requireCertificate refuses action if isGuarded, unless the requester has the admin certificate.
+func requireCertificate(ctx context.Context, isGuarded bool, action string) error {
+	if !isGuarded || getRequester(ctx).HasCertificate {
+		return nil
+	}
+	return fmt.Errorf("%s %w: run the command without $TRISTORE_ACCESS_KEY, where the security directory has admin.crt and admin.key, "+
+		"and give --endpoint only as https:// and an admin_address of the cluster file", action, errNeedsCertificate)
+}
+
+// checkProtectivePeriods guards the periods after which deleted objects and incomplete uploads are destroyed, and
+// those after which a drive is replaced.
+func checkProtectivePeriods(ctx context.Context, current, next *clusterpb.Settings) error {
+	return cmp.Or(
+		requireCertificate(ctx, next.QuarantinePeriodMs < current.QuarantinePeriodMs, "shortening quarantine_period"),
+		requireCertificate(ctx, next.ErasurePeriodMs < current.ErasurePeriodMs, "shortening erasure_period"),
+		requireCertificate(ctx, next.AbandonedUploadAgeMs < current.AbandonedUploadAgeMs, "shortening abandoned_upload_age"),
+		requireCertificate(ctx, next.NodeDownTimeoutMs < current.NodeDownTimeoutMs, "shortening node_down_timeout"),
+		requireCertificate(ctx, next.RebuildDelayMs < current.RebuildDelayMs, "shortening rebuild_delay"),
+	)
+}
+
+// checkGrant returns nil if the cluster version and the requester allow the rights of key.
+func checkGrant(ctx context.Context, m *cluster.Map, key *clusterpb.AccessKey) error {
+	bypassesGovernance := key.BypassGovernance || slices.ContainsFunc(key.Scopes, (*clusterpb.Scope).GetBypassGovernance)
+	hasVersionRights := slices.ContainsFunc(key.Scopes, func(scope *clusterpb.Scope) bool { return scope.DeleteVersions || scope.Lock })
+	if (bypassesGovernance || hasVersionRights || key.AdminOnly) && !m.Supports(release.KeyRights) {
+		return fmt.Errorf("%w: admin_only and the rights to versions and locks need cluster version %d, and the cluster is at %d",
+			errRefused, release.KeyRights, m.ClusterVersion())
+	}
+	return requireCertificate(ctx, bypassesGovernance, "granting the bypass of governance retention")
 }
 
 // changeMap is Control.ChangeMap on the condition that the requester's key is active. The request was
 // authenticated on a cached map, which can be arbitrarily old.
 func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) (*clusterpb.MapUpdate, error)) error {
-	keyID := getRequesterKey(ctx).GetId()
+	requester := getRequester(ctx)
 	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		if !m.IsKeyActive(keyID) {
+		if requester.isRevoked(m) {
 			return nil, errRevoked
 		}
 		change, err := buildChange(m)
@@ -48,7 +100,7 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 		if err := state.CheckScopeBytes(m, change.AccessKeys); err != nil {
 			return nil, fmt.Errorf("%w: %w", errRefused, err)
 		}
-		change.RequesterKeyId = keyID
+		change.RequesterKeyId = requester.AccessKeyID
 		return change, nil
 	})
 }
@@ -73,10 +125,10 @@ func (s *Service) confirmWithdrawal(ctx context.Context, changeErr error) error 
 	}
 }
 
-// RequireFullRights refuses a request unless the key of an administrator who is not read-only is attached to it.
+// RequireFullRights refuses a request whose requester may change nothing.
 func RequireFullRights(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !getRequesterKey(r.Context()).GetAdmin() {
+		if !getRequester(r.Context()).canChangeCluster() {
 			writeResponse(w, nil, errReadOnly)
 			return
 		}

@@ -6,6 +6,8 @@
 //  1. The caller authenticates requests before Handler sees them.
 //  2. A secret key leaves the cluster once, in the response that creates it.
 //  3. A change of the topology commits only if no other one has committed since its guard approved it.
+//  4. Whatever shortens a period that protects data, forces an erasure, accepts data loss, resets the cluster time or
+//     grants the bypass of governance retention needs the admin certificate.
 package admin
 
 import (
@@ -154,7 +156,7 @@ func addRoute[Request, Response any](
 		var response Response
 		err := decodeRequest(w, r, &request)
 		switch {
-		case needsFullRights && !getRequesterKey(ctx).GetAdmin():
+		case needsFullRights && !getRequester(ctx).canChangeCluster():
 			err = errReadOnly
 		case err != nil:
 			err = fmt.Errorf("%w: %w", errInvalid, err)
@@ -213,7 +215,7 @@ func chooseHTTPStatus(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, errRevoked):
 		return http.StatusUnauthorized
-	case errors.Is(err, errReadOnly):
+	case errors.Is(err, errReadOnly), errors.Is(err, errNeedsCertificate):
 		return http.StatusForbidden
 	case errors.Is(err, errSelfRemoval):
 		return http.StatusMisdirectedRequest

@@ -29,7 +29,7 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
-		return &clusterpb.MapUpdate{Header: header}, nil
+		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
 	})
 	return describeSettings(s.Control.Map()), err
 }

@@ -78,6 +78,9 @@ func (s *Service) setMaintenance(ctx context.Context, request adminapi.Maintenan
 
 // activate cancels a drain, or takes back a removal. The slots that were given up stay where they are.
 func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest) (adminapi.Change, error) {
+	if err := requireCertificate(ctx, request.RestoreCertificate, "restoring a withdrawn certificate"); err != nil {
+		return adminapi.Change{}, err
+	}
 	return s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, resolved health.Targets) error {
 		resolved.IncludeNodeDrives(current.Map, func(entity *clusterpb.Drive) bool {
 			return entity.State != clusterpb.Drive_ACTIVE && current.IsDriveReported(entity)
@@ -102,6 +105,9 @@ func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest
 }
 
 func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (adminapi.Change, error) {
+	if err := requireCertificate(ctx, request.AcceptDataLoss, "accepting data loss"); err != nil {
+		return adminapi.Change{}, err
+	}
 	removesNode := false
 	change, err := s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, removed health.Targets) error {
 		removesNode = len(removed.Nodes) > 0
@@ -123,6 +129,9 @@ func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (a
 }
 
 func (s *Service) declareSiteLost(ctx context.Context, request adminapi.SiteLostRequest) (adminapi.Change, error) {
+	if err := requireCertificate(ctx, request.AcceptDataLoss, "accepting data loss"); err != nil {
+		return adminapi.Change{}, err
+	}
 	resolveDownNodes := func(m *cluster.Map) (health.Targets, error) {
 		if !slices.ContainsFunc(m.Header.Sites, func(site *clusterpb.Site) bool { return site.Name == request.Site }) {
 			return health.Targets{}, fmt.Errorf("site %q: %w", request.Site, errNotFound)

@@ -174,7 +174,7 @@ func TestRootKeyFileOfAnotherVersionIsRefused(t *testing.T) {
 		if err := os.WriteFile(parsed.RootKeyPath(), []byte("{"+versionField+`"access_key": "a", "secret_key": "s"}`), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if key, err := parsed.LoadRootKey(); (key == RootKey{"a", "s"}) != isAccepted || (err == nil) != isAccepted {
+		if key, err := parsed.LoadRootKey(); (key == RootKey{AccessKey: "a", SecretKey: "s"}) != isAccepted || (err == nil) != isAccepted {
 			t.Errorf("with %q: key %v, error %v", versionField, key, err)
 		}
 	}
@@ -204,7 +204,7 @@ func TestInitializeSecurityOnlyAddsWhatIsMissing(t *testing.T) {
 	if issued, err := parsed.InitializeSecurity(); err != nil || !slices.Equal(issued, []string{"added"}) {
 		t.Fatalf("issued %v, error %v, expected only the added node", issued, err)
 	}
-	if actualKey, err := parsed.LoadRootKey(); err != nil || actualKey != expectedKey {
+	if actualKey, err := parsed.LoadRootKey(); err != nil || actualKey.SecretKey != expectedKey.SecretKey || *actualKey.S3Key != *expectedKey.S3Key {
 		t.Fatalf("root key changed, error %v", err)
 	}
 	for _, node := range parsed.Nodes {

@@ -20,10 +20,15 @@ func (n *Node) AdminHost() string {
 	return host
 }
 
+// LoadAdminCredentials reads the admin certificate and its key from the security directory.
+func (c *Cluster) LoadAdminCredentials() (*pki.Credentials, error) {
+	return pki.LoadCredentials(c.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+}
+
 // NewAdminTransport returns a transport that requires, at the admin address of a node, that node's
 // certificate. At other addresses, or if the security directory has no ca.crt, it trusts what
-// NewHTTPTransport does.
-func (c *Cluster) NewAdminTransport(connectTimeout time.Duration) (*http.Transport, error) {
+// NewHTTPTransport does. It presents the certificate of credentials, which may be nil, to nodes.
+func (c *Cluster) NewAdminTransport(connectTimeout time.Duration, credentials *pki.Credentials) (*http.Transport, error) {
 	transport, err := c.S3.NewHTTPTransport()
 	if err != nil {
 		return nil, err
@@ -37,7 +42,11 @@ func (c *Cluster) NewAdminTransport(connectTimeout time.Duration) (*http.Transpo
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		tlsDialer := &tls.Dialer{NetDialer: dialer, Config: transport.TLSClientConfig}
 		for _, node := range c.Nodes {
-			if roots != nil && node.AdminAddress == address {
+			switch {
+			case node.AdminAddress != address:
+			case credentials != nil:
+				tlsDialer.Config = credentials.ClientConfig(node.ID())
+			case roots != nil:
 				tlsDialer.Config = pki.NewAnonymousClientConfig(roots, node.ID())
 			}
 		}

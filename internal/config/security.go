@@ -17,6 +17,8 @@ import (
 type RootKey struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	// S3Key, unless nil, is a second key of a new cluster, which has S3 access in place of the root key.
+	S3Key *S3Key `json:"initial_s3_key,omitempty"`
 }
 
 // rootKeyFile is the contents of root-key.json.
@@ -71,10 +73,7 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 		if err := c.GetCreationPermit().Issue(); err != nil {
 			return nil, err
 		}
-		var encoded []byte
-		if encoded, err = json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()}); err == nil {
-			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
-		}
+		err = c.writeInitialKeys()
 	}
 	issue := func(name string, nodeID uint32, site string, roles []string, hosts ...string) {
 		if err != nil {

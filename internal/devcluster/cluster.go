@@ -45,12 +45,13 @@ type Cluster struct {
 	Config  *config.Cluster
 	RootKey config.RootKey
 
-	options   Options
-	directory string
-	lockFile  *os.File
-	client    *http.Client
-	isServing atomic.Bool
-	stopOnce  sync.Once
+	options     Options
+	directory   string
+	lockFile    *os.File
+	client      *http.Client
+	adminClient *http.Client
+	isServing   atomic.Bool
+	stopOnce    sync.Once
 
 	mutex     sync.Mutex
 	processes map[string]*process
@@ -129,6 +130,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	if c.client, err = newHTTPClient(c.Config.S3); err != nil {
+		return err
+	}
+	if c.adminClient, err = newAdminHTTPClient(c.Config); err != nil {
 		return err
 	}
 	if c.RootKey, err = c.Config.LoadRootKey(); err != nil {

@@ -34,6 +34,16 @@ func newHTTPClient(s3 config.S3) (*http.Client, error) {
 	return &http.Client{Transport: transport, Timeout: requestTimeout}, nil
 }
 
+// newAdminHTTPClient returns a client that presents the admin certificate to the admin listeners of cluster.
+func newAdminHTTPClient(cluster *config.Cluster) (*http.Client, error) {
+	credentials, err := cluster.LoadAdminCredentials()
+	if err != nil {
+		return nil, err
+	}
+	transport, err := cluster.NewAdminTransport(requestTimeout, credentials)
+	return &http.Client{Transport: transport, Timeout: requestTimeout}, err
+}
+
 // waitUntilServing waits for every node, creates the bucket, and lists it through every gateway.
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	var readinessChecks, listings []func() error
@@ -88,12 +98,12 @@ func (c *Cluster) applySettings(ctx context.Context) error {
 	return err
 }
 
-// NewAdminClient returns a client of the control nodes' admin API with the root key.
+// NewAdminClient returns a client of the control nodes' admin API with the admin certificate and the root key.
 func (c *Cluster) NewAdminClient() *adminapi.Client {
-	client := &adminapi.Client{HTTP: c.client, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
+	client := &adminapi.Client{HTTP: c.adminClient, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
 	for _, member := range c.Config.Nodes {
 		if member.HasRole(config.RoleControl) {
-			client.URLs = append(client.URLs, c.formatURL(member.AdminAddress))
+			client.URLs = append(client.URLs, "https://"+member.AdminAddress)
 		}
 	}
 	return client

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/pki"
 )
 
 const keyLookupTimeout = 2 * time.Second
@@ -20,7 +21,7 @@ const keyLookupTimeout = 2 * time.Second
 func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		client, _ := netip.ParseAddrPort(r.RemoteAddr) // the zero address is not loopback
-		if isEncrypted(r) || client.Addr().IsLoopback() {
+		if findTLSConn(r) != nil || client.Addr().IsLoopback() {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -42,8 +43,18 @@ func (n *Node) refuseWithoutMap(w http.ResponseWriter) {
 	http.Error(w, "the node has no cluster map yet; 'tristore admin health' names the remedy", http.StatusServiceUnavailable)
 }
 
-// requireAdministrator admits requests whose basic authentication is an administrator's access key, or
-// whose bearer token is a session of one. A session has the rights of a read-only administrator.
+// hasAdminCertificate reports whether the client of r has presented the admin certificate. That of a node does not count.
+func hasAdminCertificate(r *http.Request) bool {
+	conn := findTLSConn(r)
+	if conn == nil {
+		return false
+	}
+	_, err := pki.VerifyPeer(conn.ConnectionState(), pki.AdminNodeID)
+	return err == nil
+}
+
+// requireAdministrator admits requests with the admin certificate, with an administrator's access key as basic
+// authentication, or with a session of such a key as bearer token. A session has the rights of a read-only administrator.
 func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := n.Control.Refusal(); err != nil {
@@ -54,6 +65,10 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			n.refuseWithoutMap(w)
 			return
 		}
+		if hasAdminCertificate(r) {
+			next.ServeHTTP(w, admin.AttachRequester(r, admin.Requester{HasCertificate: true}))
+			return
+		}
 		if token, hasToken := parseBearerToken(r); hasToken {
 			key := n.Control.Map().AccessKeys[sessions.findAccessKeyID(token)]
 			if key == nil || findKeyRefusalReason(key) != "" {
@@ -61,14 +76,16 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 				http.Error(w, "the session has ended", http.StatusUnauthorized)
 				return
 			}
-			next.ServeHTTP(w, admin.AttachKey(r, &clusterpb.AccessKey{Id: key.Id, ReadOnlyAdmin: true}))
+			next.ServeHTTP(w, admin.AttachRequester(r, admin.Requester{AccessKeyID: key.Id}))
 			return
 		}
 		accessKeyID, secret, hasCredentials := r.BasicAuth()
 		key := n.findAccessKey(r.Context(), accessKeyID)
 		reason := findRefusalReason(key, secret)
 		if reason == "" {
-			next.ServeHTTP(w, admin.AttachKey(r, key))
+			// A simulated network has no certificates, and every caller of an RPC can be the administrator there too.
+			hasCertificate := key.Admin && n.environment.Credentials == nil
+			next.ServeHTTP(w, admin.AttachRequester(r, admin.Requester{AccessKeyID: key.Id, HasFullKey: key.Admin, HasCertificate: hasCertificate}))
 			return
 		}
 		if hasCredentials { // a browser's first request has none

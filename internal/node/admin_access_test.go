@@ -67,9 +67,9 @@ func TestAdminListenerRequiresVerifiableTLSFromOtherHosts(t *testing.T) {
 		requireSuccess(t, err)
 		return &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: serverName}}
 	}
-	commandTransport, err := cluster.NewAdminTransport(time.Minute)
+	commandTransport, err := cluster.NewAdminTransport(time.Minute, nil)
 	requireSuccess(t, err)
-	foreignTransport, err := initializeOneNodeCluster(t, address).NewAdminTransport(time.Minute)
+	foreignTransport, err := initializeOneNodeCluster(t, address).NewAdminTransport(time.Minute, nil)
 	requireSuccess(t, err)
 	for name, test := range map[string]struct {
 		transport          *http.Transport

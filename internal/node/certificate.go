@@ -70,7 +70,7 @@ func newAdminTLSConfig(s3Config *tls.Config, credentials *pki.Credentials, admin
 		}
 		return credentials.Certificate(), nil
 	}
-	return &tls.Config{GetCertificate: selectCertificate, MinVersion: tls.VersionTLS12}
+	return &tls.Config{GetCertificate: selectCertificate, GetConfigForClient: credentials.SelectAdminListenerConfig, MinVersion: tls.VersionTLS12}
 }
 
 func (l *certificateLoader) load() error {

@@ -53,17 +53,17 @@ func (c bufferedConn) Read(data []byte) (int, error) { return c.reader.Read(data
 
 type connContextKey struct{}
 
-// addConnToContext is the ConnContext of a server whose handlers call isEncrypted.
+// addConnToContext is the ConnContext of a server whose handlers call findTLSConn.
 func addConnToContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connContextKey{}, conn)
 }
 
-// isEncrypted reports whether r arrived over TLS on an optionalTLSListener.
-func isEncrypted(r *http.Request) bool {
+// findTLSConn returns the connection of r if it arrived over TLS on an optionalTLSListener, and otherwise nil.
+func findTLSConn(r *http.Request) *tls.Conn {
 	conn, isOptional := r.Context().Value(connContextKey{}).(*optionalTLSConn)
 	if !isOptional {
-		return false
+		return nil
 	}
-	_, isTLS := conn.getStream().(*tls.Conn)
-	return isTLS
+	tlsConn, _ := conn.getStream().(*tls.Conn)
+	return tlsConn
 }

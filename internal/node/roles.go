@@ -51,11 +51,14 @@ const (
 
 func (n *Node) divideMemory(divisor int64) int64 { return int64(n.self.MemoryLimit) / divisor }
 
-func (n *Node) buildRootKey() *clusterpb.AccessKey {
-	return &clusterpb.AccessKey{
-		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: RootOwner, Admin: true,
-		CreatedMs: n.environment.Now().UnixMilli(),
+// buildInitialKeys returns the access keys of a new cluster.
+func (n *Node) buildInitialKeys() []*clusterpb.AccessKey {
+	root, createdMs := n.environment.RootKey, n.environment.Now().UnixMilli()
+	keys := []*clusterpb.AccessKey{{Id: root.AccessKey, Secret: root.SecretKey, Owner: RootOwner, Admin: true, AdminOnly: root.S3Key != nil, CreatedMs: createdMs}}
+	if root.S3Key != nil {
+		keys = append(keys, &clusterpb.AccessKey{Id: root.S3Key.AccessKey, Secret: root.S3Key.SecretKey, Owner: RootOwner, CreatedMs: createdMs})
 	}
+	return keys
 }
 
 func (n *Node) startControl() error {
@@ -66,7 +69,7 @@ func (n *Node) startControl() error {
 	n.controlStore = superviseStore(n, ControlStoreDirectory, func(registerer prometheus.Registerer) (*controlserver.Server, error) {
 		return controlserver.Open(controlserver.Config{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
-			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
+			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: n.buildInitialKeys(),
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:      n.controlBackup,
 			Drives:        n.Drives,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // Credentials are one identity's key pair and the authority that it trusts.
@@ -67,6 +68,17 @@ func (c *Credentials) ServerConfig() *tls.Config {
 	config := c.newConfig()
 	config.ClientCAs, config.ClientAuth = c.roots, tls.RequireAndVerifyClientCert
 	return config
+}
+
+// SelectAdminListenerConfig returns, for a client that asks for the node by its ID, a configuration that accepts a client
+// certificate of the cluster. It returns nil for any other client, because a browser would ask its user for one.
+func (c *Credentials) SelectAdminListenerConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !strings.HasSuffix(hello.ServerName, dnsSuffix) {
+		return nil, nil
+	}
+	config := c.ServerConfig()
+	config.ClientAuth = tls.VerifyClientCertIfGiven
+	return config, nil
 }
 
 func (c *Credentials) newConfig() *tls.Config {

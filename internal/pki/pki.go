@@ -130,7 +130,9 @@ func newTemplate(commonName string) *x509.Certificate {
 	}
 }
 
-func formatDNSName(nodeID uint32) string { return fmt.Sprintf("node-%d.tristore.internal", nodeID) }
+const dnsSuffix = ".tristore.internal"
+
+func formatDNSName(nodeID uint32) string { return fmt.Sprint("node-", nodeID, dnsSuffix) }
 
 // ensureKeyPair creates NAME.key and then NAME.crt, unless the latter exists. A nil issuer signs
 // the certificate with its own key.

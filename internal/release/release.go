@@ -64,6 +64,12 @@ const ExtentTombstones = Release050
 // RelayedReports lets a node ask another one for the reports of a store that it cannot reach.
 const RelayedReports = Release050
 
+// BulkRevocation adds the command that revokes access keys by their creation time.
+const BulkRevocation = Release050
+
+// KeyRights adds administrators' keys without S3 access, and the rights to delete versions, to lock, and to bypass governance.
+const KeyRights = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

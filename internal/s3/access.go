@@ -152,6 +152,9 @@ func (r *request) checkAccess(verifySignature func(secretKey string) error) erro
 		if r.accessKey.ReadOnlyAdmin {
 			return errAccessDenied.withMessage("A read-only administrator's key has no access to the S3 API.")
 		}
+		if r.accessKey.AdminOnly {
+			return errAccessDenied.withMessage("This administrator's key has no access to the S3 API. Use the key in s3-key.json, or create one with 'tristore admin keys create'.")
+		}
 		return r.authorize()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,10 +27,10 @@ const convergenceTimeout = 3 * time.Minute
 
 // newAdminClient returns a client that tries the nodes that are neither stopped nor paused.
 func (c *testCluster) newAdminClient() *adminapi.Client {
-	client := &adminapi.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout},
-		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey}
+	client := c.NewAdminClient()
+	client.HTTP, client.URLs = &http.Client{Transport: client.HTTP.Transport, Timeout: requestTimeout}, nil
 	for _, m := range c.selectMembers(func(m *member) bool { return !m.isSilent.Load() && m.Endpoint != "" }) {
-		client.URLs = append(client.URLs, m.AdminEndpoint)
+		client.URLs = append(client.URLs, strings.Replace(m.AdminEndpoint, "http://", "https://", 1))
 	}
 	return client
 }

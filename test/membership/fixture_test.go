@@ -109,7 +109,7 @@ func (f *fixture) expectError(operation string, actual, expected error) {
 }
 
 func callAdmin[Request, Response any](f *fixture, nodeIndex int, endpoint adminapi.Endpoint[Request, Response], request Request) (Response, error) {
-	credentials, err := pki.LoadCredentials(f.Config.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	credentials, err := f.Config.LoadAdminCredentials()
 	f.requireNoError(err)
 	client := f.NewAdminClient()
 	client.URLs = []string{"https://" + f.Config.Nodes[nodeIndex].AdminAddress}
@@ -117,10 +117,22 @@ func callAdmin[Request, Response any](f *fixture, nodeIndex int, endpoint admina
 	return endpoint.Call(f.ctx, client, request)
 }
 
-// requireAdmin calls node 0, which every test leaves running.
+// newCertificateClient returns a client of node 0 that has the certificate of name, and no access key.
+func (f *fixture) newCertificateClient(name string, nodeID uint32) *adminapi.Client {
+	credentials, err := pki.LoadCredentials(f.Config.SecurityDirectory, name, nodeID)
+	f.requireNoError(err)
+	transport := &http.Transport{DialContext: f.Dial, DisableKeepAlives: true, TLSClientConfig: credentials.ClientConfig(f.Config.Nodes[0].ID())}
+	return &adminapi.Client{HTTP: &http.Client{Transport: transport}, URLs: []string{"https://" + f.Config.Nodes[0].AdminAddress}}
+}
+
+func callWithCertificate[Request, Response any](f *fixture, endpoint adminapi.Endpoint[Request, Response], request Request) (Response, error) {
+	return endpoint.Call(f.ctx, f.newCertificateClient(pki.AdminName, pki.AdminNodeID), request)
+}
+
+// requireAdmin calls node 0, which every test leaves running, with the admin certificate.
 func requireAdmin[Request, Response any](f *fixture, endpoint adminapi.Endpoint[Request, Response], request Request) Response {
 	f.t.Helper()
-	response, err := callAdmin(f, 0, endpoint, request)
+	response, err := callWithCertificate(f, endpoint, request)
 	f.requireNoError(err)
 	return response
 }

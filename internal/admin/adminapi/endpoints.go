@@ -1,7 +1,7 @@
 // Package adminapi defines the HTTP JSON API of a node's admin listener, and its client.
 //
-// Every request carries an administrator's access key as basic authentication. A successful
-// response has status 200; any other has an ErrorResponse as its body, except for status 401.
+// Every request carries an administrator's access key as basic authentication, or the admin certificate as its
+// TLS client certificate. A successful response has status 200; any other has an ErrorResponse as its body, except for status 401.
 // Drive, extent and range IDs are strings of 16 hexadecimal digits, because they exceed the integer
 // range of JavaScript. Times are RFC 3339.
 package adminapi

@@ -15,7 +15,7 @@ type KeyList struct {
 	Keys []AccessKey `json:"keys"`
 }
 
-// AccessKey describes an access key. CreateKey takes Owner, and Admin, ReadOnlyAdmin, Unrestricted or Scopes.
+// AccessKey describes an access key. CreateKey takes Owner, BypassGovernance, and Admin, AdminOnly, ReadOnlyAdmin, Unrestricted or Scopes.
 type AccessKey struct {
 	ID string `json:"access_key"`
 	// Secret is returned once, when the key is created.
@@ -25,10 +25,14 @@ type AccessKey struct {
 	Revoked bool      `json:"revoked"`
 	Scopes  []Scope   `json:"scopes"`
 	Created time.Time `json:"created,omitzero"`
+	// AdminOnly is Admin without access to the S3 API.
+	AdminOnly bool `json:"admin_only,omitempty"`
 	// ReadOnlyAdmin allows the dashboard and the endpoints that change nothing, and no S3 request.
 	ReadOnlyAdmin bool `json:"read_only_admin"`
 	// Unrestricted is true of a key without scopes, which may use everything that its owner owns.
 	Unrestricted bool `json:"unrestricted"`
+	// BypassGovernance adds that right of a Scope to a key without scopes.
+	BypassGovernance bool `json:"bypass_governance,omitempty"`
 }
 
 // Scope allows reads or writes of the keys with a prefix.
@@ -39,6 +43,12 @@ type Scope struct {
 	Write  bool   `json:"write"`
 	// Put allows the uploads of Write, without deletions and bucket changes.
 	Put bool `json:"put"`
+	// DeleteVersions allows deleting and tagging a version by its ID.
+	DeleteVersions bool `json:"delete_versions,omitempty"`
+	// Lock allows setting retentions and legal holds.
+	Lock bool `json:"lock,omitempty"`
+	// BypassGovernance lets those two disregard a retention in governance mode. Only the admin certificate grants it.
+	BypassGovernance bool `json:"bypass_governance,omitempty"`
 }
 
 // UnmarshalJSON refuses a scope without a prefix, because the empty prefix selects the whole bucket.
@@ -64,6 +74,9 @@ func (s *Scope) UnmarshalJSON(data []byte) error {
 // KeyRequest names an access key.
 type KeyRequest struct {
 	ID string `json:"access_key"`
+	// CreatedSince makes RevokeKey also revoke every key that was created at or after this time, even
+	// the last administrator's. It needs the admin certificate.
+	CreatedSince time.Time `json:"created_since,omitzero"`
 }
 
 // ScopeRequest replaces the scopes of an access key. It has either Scopes or Unrestricted.
@@ -71,4 +84,6 @@ type ScopeRequest struct {
 	ID           string  `json:"access_key"`
 	Scopes       []Scope `json:"scopes"`
 	Unrestricted bool    `json:"unrestricted"`
+	// BypassGovernance is as in AccessKey.
+	BypassGovernance bool `json:"bypass_governance,omitempty"`
 }

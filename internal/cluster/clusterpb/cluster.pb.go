@@ -2566,8 +2566,11 @@ type AccessKey struct {
 	SecretDigest []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	// The key may read the admin API and the dashboard, and nothing else. It excludes admin and scopes.
 	ReadOnlyAdmin bool `protobuf:"varint,10,opt,name=read_only_admin,json=readOnlyAdmin,proto3" json:"read_only_admin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next two need release.KeyRights.
+	BypassGovernance bool `protobuf:"varint,61,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"` // For a key without scopes.
+	AdminOnly        bool `protobuf:"varint,62,opt,name=admin_only,json=adminOnly,proto3" json:"admin_only,omitempty"`                      // With admin: the key has no access to the S3 API.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
@@ -2670,15 +2673,33 @@ func (x *AccessKey) GetReadOnlyAdmin() bool {
 	return false
 }
 
+func (x *AccessKey) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
+	}
+	return false
+}
+
+func (x *AccessKey) GetAdminOnly() bool {
+	if x != nil {
+		return x.AdminOnly
+	}
+	return false
+}
+
 type Scope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
-	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Read          bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
-	Write         bool                   `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
-	Put           bool                   `protobuf:"varint,5,opt,name=put,proto3" json:"put,omitempty"` // The uploads of write, without deletions and bucket changes.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Read   bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
+	Write  bool                   `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
+	Put    bool                   `protobuf:"varint,5,opt,name=put,proto3" json:"put,omitempty"` // The uploads of write, without deletions and bucket changes.
+	// The next three need release.KeyRights.
+	DeleteVersions   bool `protobuf:"varint,61,opt,name=delete_versions,json=deleteVersions,proto3" json:"delete_versions,omitempty"`
+	Lock             bool `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`
+	BypassGovernance bool `protobuf:"varint,63,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
@@ -2742,6 +2763,27 @@ func (x *Scope) GetWrite() bool {
 func (x *Scope) GetPut() bool {
 	if x != nil {
 		return x.Put
+	}
+	return false
+}
+
+func (x *Scope) GetDeleteVersions() bool {
+	if x != nil {
+		return x.DeleteVersions
+	}
+	return false
+}
+
+func (x *Scope) GetLock() bool {
+	if x != nil {
+		return x.Lock
+	}
+	return false
+}
+
+func (x *Scope) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
 	}
 	return false
 }
@@ -3981,7 +4023,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +
-	"\x17_expires_delete_markers\"\xc1\x02\n" +
+	"\x17_expires_delete_markers\"\x8d\x03\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3994,13 +4036,19 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12#\n" +
 	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\x12&\n" +
 	"\x0fread_only_admin\x18\n" +
-	" \x01(\bR\rreadOnlyAdmin\"s\n" +
+	" \x01(\bR\rreadOnlyAdmin\x12+\n" +
+	"\x11bypass_governance\x18= \x01(\bR\x10bypassGovernance\x12\x1d\n" +
+	"\n" +
+	"admin_only\x18> \x01(\bR\tadminOnly\"\xdd\x01\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xd3\t\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\x12'\n" +
+	"\x0fdelete_versions\x18= \x01(\bR\x0edeleteVersions\x12\x12\n" +
+	"\x04lock\x18> \x01(\bR\x04lock\x12+\n" +
+	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\xd3\t\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +

@@ -649,6 +649,8 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.Revoked = m.Revoked
 	r.CreatedMs = m.CreatedMs
 	r.ReadOnlyAdmin = m.ReadOnlyAdmin
+	r.BypassGovernance = m.BypassGovernance
+	r.AdminOnly = m.AdminOnly
 	if rhs := m.Scopes; rhs != nil {
 		tmpContainer := make([]*Scope, len(rhs))
 		for k, v := range rhs {
@@ -682,6 +684,9 @@ func (m *Scope) CloneVT() *Scope {
 	r.Read = m.Read
 	r.Write = m.Write
 	r.Put = m.Put
+	r.DeleteVersions = m.DeleteVersions
+	r.Lock = m.Lock
+	r.BypassGovernance = m.BypassGovernance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2076,6 +2081,12 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 	if this.ReadOnlyAdmin != that.ReadOnlyAdmin {
 		return false
 	}
+	if this.BypassGovernance != that.BypassGovernance {
+		return false
+	}
+	if this.AdminOnly != that.AdminOnly {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2105,6 +2116,15 @@ func (this *Scope) EqualVT(that *Scope) bool {
 		return false
 	}
 	if this.Put != that.Put {
+		return false
+	}
+	if this.DeleteVersions != that.DeleteVersions {
+		return false
+	}
+	if this.Lock != that.Lock {
+		return false
+	}
+	if this.BypassGovernance != that.BypassGovernance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4539,6 +4559,30 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdminOnly {
+		i--
+		if m.AdminOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.BypassGovernance {
+		i--
+		if m.BypassGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ReadOnlyAdmin {
 		i--
 		if m.ReadOnlyAdmin {
@@ -4651,6 +4695,42 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassGovernance {
+		i--
+		if m.BypassGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Lock {
+		i--
+		if m.Lock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.DeleteVersions {
+		i--
+		if m.DeleteVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Put {
 		i--
@@ -6381,6 +6461,12 @@ func (m *AccessKey) SizeVT() (n int) {
 	if m.ReadOnlyAdmin {
 		n += 2
 	}
+	if m.BypassGovernance {
+		n += 3
+	}
+	if m.AdminOnly {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6407,6 +6493,15 @@ func (m *Scope) SizeVT() (n int) {
 	}
 	if m.Put {
 		n += 2
+	}
+	if m.DeleteVersions {
+		n += 3
+	}
+	if m.Lock {
+		n += 3
+	}
+	if m.BypassGovernance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12251,6 +12346,46 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadOnlyAdmin = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassGovernance = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdminOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12426,6 +12561,66 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Put = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeleteVersions = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lock = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassGovernance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -162,6 +163,13 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 // RestoreBucket makes a bucket that is unknown or deleted active, under Map.ChooseRestoredBucketName.
 func (c *Client) RestoreBucket(ctx context.Context, bucketID uint64) error {
 	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RestoreBucketId{RestoreBucketId: bucketID}})
+	return err
+}
+
+// RevokeKeys revokes an access key, and all that were created at or after createdSince. It needs release.BulkRevocation.
+func (c *Client) RevokeKeys(ctx context.Context, accessKeyID string, createdSince time.Time) error {
+	revocation := &controlpb.Revocation{AccessKeyId: accessKeyID, CreatedSinceMs: createdSince.UnixMilli()}
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RevokeKeys{RevokeKeys: revocation}})
 	return err
 }
 

@@ -133,7 +133,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -155,6 +155,7 @@ type Command struct {
 	//	*Command_Renew
 	//	*Command_RestoreBucketId
 	//	*Command_RecordTime
+	//	*Command_RevokeKeys
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// With delete_extent_id, the quarantined_ms that the row must have. Zero before cluster version 4.
 	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
@@ -312,6 +313,15 @@ func (x *Command) GetRecordTime() *TimeRecord {
 	return nil
 }
 
+func (x *Command) GetRevokeKeys() *Revocation {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeKeys); ok {
+			return x.RevokeKeys
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExpectedQuarantinedMs() int64 {
 	if x != nil {
 		return x.ExpectedQuarantinedMs
@@ -375,6 +385,10 @@ type Command_RecordTime struct {
 	RecordTime *TimeRecord `protobuf:"bytes,40,opt,name=record_time,json=recordTime,proto3,oneof"` // It needs cluster version 6.
 }
 
+type Command_RevokeKeys struct {
+	RevokeKeys *Revocation `protobuf:"bytes,61,opt,name=revoke_keys,json=revokeKeys,proto3,oneof"` // It needs release.BulkRevocation.
+}
+
 func (*Command_ChangeMap) isCommand_Operation() {}
 
 func (*Command_Allocate) isCommand_Operation() {}
@@ -393,6 +407,61 @@ func (*Command_RestoreBucketId) isCommand_Operation() {}
 
 func (*Command_RecordTime) isCommand_Operation() {}
 
+func (*Command_RevokeKeys) isCommand_Operation() {}
+
+// Revocation revokes one access key, and all that were created at or after a time.
+type Revocation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyId    string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	CreatedSinceMs int64                  `protobuf:"varint,2,opt,name=created_since_ms,json=createdSinceMs,proto3" json:"created_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocation) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *Revocation) GetCreatedSinceMs() int64 {
+	if x != nil {
+		return x.CreatedSinceMs
+	}
+	return 0
+}
+
 // TimeRecord is a reading of the cluster time, and the row that holds the last one.
 type TimeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +473,7 @@ type TimeRecord struct {
 
 func (x *TimeRecord) Reset() {
 	*x = TimeRecord{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +485,7 @@ func (x *TimeRecord) String() string {
 func (*TimeRecord) ProtoMessage() {}
 
 func (x *TimeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +498,7 @@ func (x *TimeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRecord.ProtoReflect.Descriptor instead.
 func (*TimeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimeRecord) GetTimeMs() int64 {
@@ -456,7 +525,7 @@ type ResetTimeRequest struct {
 
 func (x *ResetTimeRequest) Reset() {
 	*x = ResetTimeRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +537,7 @@ func (x *ResetTimeRequest) String() string {
 func (*ResetTimeRequest) ProtoMessage() {}
 
 func (x *ResetTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +550,7 @@ func (x *ResetTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetTimeRequest.ProtoReflect.Descriptor instead.
 func (*ResetTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ResetTimeRequest) GetClusterId() uint64 {
@@ -508,7 +577,7 @@ type ResetTimeResponse struct {
 
 func (x *ResetTimeResponse) Reset() {
 	*x = ResetTimeResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +589,7 @@ func (x *ResetTimeResponse) String() string {
 func (*ResetTimeResponse) ProtoMessage() {}
 
 func (x *ResetTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +602,7 @@ func (x *ResetTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetTimeResponse.ProtoReflect.Descriptor instead.
 func (*ResetTimeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResetTimeResponse) GetPreviousTimeMs() int64 {
@@ -570,7 +639,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +651,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +664,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Allocation) GetWriterId() uint64 {
@@ -692,7 +761,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +773,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +786,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renewal) GetWriterId() uint64 {
@@ -744,7 +813,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +825,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +838,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hints) GetGarbage() []*clusterpb.ExtentBytes {
@@ -797,7 +866,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +878,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +891,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Damage) GetExtentId() uint64 {
@@ -860,7 +929,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +941,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +954,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -937,7 +1006,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1018,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1031,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -1010,7 +1079,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1091,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1104,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1063,7 +1132,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1144,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1157,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindLeaderResponse) GetIsLeader() bool {
@@ -1124,7 +1193,7 @@ type IndexSpace struct {
 
 func (x *IndexSpace) Reset() {
 	*x = IndexSpace{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1205,7 @@ func (x *IndexSpace) String() string {
 func (*IndexSpace) ProtoMessage() {}
 
 func (x *IndexSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1218,7 @@ func (x *IndexSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSpace.ProtoReflect.Descriptor instead.
 func (*IndexSpace) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexSpace) GetAvailableBytes() uint64 {
@@ -1209,7 +1278,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1290,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1303,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -1423,7 +1492,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1504,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1517,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -1490,7 +1559,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1571,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1584,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1588,7 +1657,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1669,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1682,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1668,7 +1737,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1749,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1762,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1719,7 +1788,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1800,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1813,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1777,7 +1846,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1858,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1871,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1907,7 +1976,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1988,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2001,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -1961,7 +2030,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2042,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2055,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2021,7 +2090,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xf3\x05\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb4\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2040,11 +2109,17 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x12,\n" +
 	"\x11restore_bucket_id\x18\x15 \x01(\x04H\x00R\x0frestoreBucketId\x12?\n" +
 	"\vrecord_time\x18( \x01(\v2\x1c.tristore.control.TimeRecordH\x00R\n" +
-	"recordTime\x126\n" +
+	"recordTime\x12?\n" +
+	"\vrevoke_keys\x18= \x01(\v2\x1c.tristore.control.RevocationH\x00R\n" +
+	"revokeKeys\x126\n" +
 	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMs\x12.\n" +
 	"\x13bucket_id_increment\x18\x14 \x01(\rR\x11bucketIdIncrement\x12\x1a\n" +
 	"\bchecksum\x18\x19 \x01(\x06R\bchecksumB\v\n" +
-	"\toperation\"D\n" +
+	"\toperation\"Z\n" +
+	"\n" +
+	"Revocation\x12\"\n" +
+	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12(\n" +
+	"\x10created_since_ms\x18\x02 \x01(\x03R\x0ecreatedSinceMs\"D\n" +
 	"\n" +
 	"TimeRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -2237,70 +2312,72 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
 	(*Command)(nil),                 // 2: tristore.control.Command
-	(*TimeRecord)(nil),              // 3: tristore.control.TimeRecord
-	(*ResetTimeRequest)(nil),        // 4: tristore.control.ResetTimeRequest
-	(*ResetTimeResponse)(nil),       // 5: tristore.control.ResetTimeResponse
-	(*Allocation)(nil),              // 6: tristore.control.Allocation
-	(*Renewal)(nil),                 // 7: tristore.control.Renewal
-	(*Hints)(nil),                   // 8: tristore.control.Hints
-	(*Damage)(nil),                  // 9: tristore.control.Damage
-	(*Result)(nil),                  // 10: tristore.control.Result
-	(*Counters)(nil),                // 11: tristore.control.Counters
-	(*NodeAddress)(nil),             // 12: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),      // 13: tristore.control.FindLeaderResponse
-	(*IndexSpace)(nil),              // 14: tristore.control.IndexSpace
-	(*HeartbeatRequest)(nil),        // 15: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 16: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 17: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 18: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 19: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 20: tristore.control.StatusRequest
-	(*Status)(nil),                  // 21: tristore.control.Status
-	(*PartialProgress)(nil),         // 22: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 23: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 24: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 25: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 26: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 27: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 28: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 29: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 30: tristore.cluster.GroupSummary
+	(*Revocation)(nil),              // 3: tristore.control.Revocation
+	(*TimeRecord)(nil),              // 4: tristore.control.TimeRecord
+	(*ResetTimeRequest)(nil),        // 5: tristore.control.ResetTimeRequest
+	(*ResetTimeResponse)(nil),       // 6: tristore.control.ResetTimeResponse
+	(*Allocation)(nil),              // 7: tristore.control.Allocation
+	(*Renewal)(nil),                 // 8: tristore.control.Renewal
+	(*Hints)(nil),                   // 9: tristore.control.Hints
+	(*Damage)(nil),                  // 10: tristore.control.Damage
+	(*Result)(nil),                  // 11: tristore.control.Result
+	(*Counters)(nil),                // 12: tristore.control.Counters
+	(*NodeAddress)(nil),             // 13: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),      // 14: tristore.control.FindLeaderResponse
+	(*IndexSpace)(nil),              // 15: tristore.control.IndexSpace
+	(*HeartbeatRequest)(nil),        // 16: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),              // 17: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 18: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 19: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 20: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 21: tristore.control.StatusRequest
+	(*Status)(nil),                  // 22: tristore.control.Status
+	(*PartialProgress)(nil),         // 23: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 24: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 25: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 26: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 27: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 28: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 29: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 30: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 31: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	24, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
-	6,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	25, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	25, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	8,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	7,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	3,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
-	26, // 7: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	9,  // 8: tristore.control.Hints.damage:type_name -> tristore.control.Damage
-	1,  // 9: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	25, // 10: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	12, // 11: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	27, // 12: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	28, // 13: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	0,  // 14: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	29, // 15: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	22, // 16: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
-	14, // 17: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	12, // 18: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	25, // 19: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	30, // 20: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	23, // 21: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	22, // 22: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	15, // 23: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	7,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
+	26, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	26, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	9,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	8,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
+	4,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
+	3,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
+	27, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	10, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
+	26, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	13, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	28, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	29, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
+	30, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	23, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	15, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
+	13, // 19: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	26, // 20: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	31, // 21: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	24, // 22: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	23, // 23: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	16, // 24: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2318,15 +2395,16 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_Renew)(nil),
 		(*Command_RestoreBucketId)(nil),
 		(*Command_RecordTime)(nil),
+		(*Command_RevokeKeys)(nil),
 	}
-	file_internal_control_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

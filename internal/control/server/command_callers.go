@@ -30,6 +30,8 @@ func getOperationCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers
 		return getMapChangeCallers(m, operation.ChangeMap)
 	case *controlpb.Command_Allocate, *controlpb.Command_Seal, *controlpb.Command_Renew:
 		return rpc.GatewayNodes | rpc.StorageNodes
+	case *controlpb.Command_RevokeKeys:
+		return rpc.ControlNodes
 	case *controlpb.Command_Hints:
 		return rpc.GatewayNodes | rpc.StorageNodes | rpc.ControlNodes
 	case *controlpb.Command_Update, *controlpb.Command_DeleteExtentId:

@@ -204,6 +204,8 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 		result, err = &controlpb.Result{}, m.applyHints(writer, operation.Hints)
 	case *controlpb.Command_RestoreBucketId:
 		result, err = m.restoreBucket(writer, operation.RestoreBucketId, command.NowMs)
+	case *controlpb.Command_RevokeKeys:
+		result, err = &controlpb.Result{}, m.revokeKeys(writer, operation.RevokeKeys)
 	case *controlpb.Command_RecordTime:
 		result, err = &controlpb.Result{}, writeRow(writer, []byte{prefixTimeRecord}, operation.RecordTime)
 	default:
