@@ -56,10 +56,11 @@ type Client struct {
 	monitors         sync.Map // The *storeMonitor by node ID.
 	limiters         sync.Map // The *rangeLimiter by rangeVersion.
 	localStores      localStores
+	hedges           hedgePolicy
 	sequences        sequenceWindow
 	retries          *prometheus.CounterVec
 	fastestGet       atomic.Int64 // In nanoseconds; zero before the first Get.
-	gateways         atomic.Pointer[gatewayCount]
+	nodeCounts       atomic.Pointer[nodeCounts]
 	lastCongestion   atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
@@ -84,7 +85,7 @@ func NewClient(config ClientConfig) *Client {
 	c.localStores.byNodeID = map[uint32]*storeHistory{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt.",
+		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt, or HEDGED for a late read.",
 	}, []string{"status"})
 	return c
 }
@@ -112,13 +113,9 @@ func (c *Client) execute(ctx context.Context, operations ...*operation) error {
 		op.completion, op.result, op.lastRetryTime = group, nil, lastRetryTime
 		c.dispatch(op)
 	}
-	cause := rpc.ErrClosed
-	select {
-	case <-group.done:
+	cause := c.waitForResults(ctx, operations)
+	if cause == nil {
 		return nil
-	case <-ctx.Done():
-		cause = ctx.Err()
-	case <-c.ctx.Done():
 	}
 	var err error
 	for _, op := range operations {
@@ -132,6 +129,33 @@ func (c *Client) execute(ctx context.Context, operations ...*operation) error {
 		err = fmt.Errorf("%w: key %s: %w", class, indexkey.Format(op.key), cause)
 	}
 	return err
+}
+
+// waitForResults waits for the completion that operations share, and meanwhile hedges a single read.
+func (c *Client) waitForResults(ctx context.Context, operations []*operation) error {
+	op := operations[0]
+	var hedged *hedgedRead
+	var hedgeTimeout <-chan time.Time
+	if len(operations) == 1 && op.read.GetKind().AllowsFollower() {
+		hedged = c.startHedgeTimer(op)
+		hedgeTimeout = hedged.timer.C
+		defer hedged.timer.Stop()
+	}
+	for {
+		select {
+		case <-op.completion.done:
+			if hedged != nil {
+				c.hedges.recordRead(op.classify(), time.Since(hedged.startTime))
+			}
+			return nil
+		case <-hedgeTimeout:
+			hedged.handleTimeout()
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return rpc.ErrClosed
+		}
+	}
 }
 
 // read runs one read.

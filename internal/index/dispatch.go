@@ -34,6 +34,7 @@ const (
 	classGet
 	classReferences
 	classUnbatched
+	classCount
 )
 
 func (op *operation) classify() trafficClass {
@@ -80,6 +81,7 @@ func (c *Client) sendToLeader(op *operation) bool {
 }
 
 func (c *Client) enqueue(key queueKey, op *operation) {
+	op.destinationID.Store(key.nodeID)
 	if key.class == classUnbatched {
 		c.sendQueuedBatch(key, []*operation{op}, func() bool { return false })
 	} else {
@@ -185,8 +187,9 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 }
 
 func (c *Client) buildReadBatch(operations []*operation) *indexpb.ReadBatch {
-	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), FencedIncarnation: c.config.Source.Map().GetFencedIncarnation()}
-	request.NeedsDigests = c.config.Source.Map().Supports(release.CrossChecks)
+	clusterMap := c.config.Source.Map()
+	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), FencedIncarnation: clusterMap.GetFencedIncarnation()}
+	request.NeedsDigests = clusterMap.Supports(release.CrossChecks)
 	for i, op := range operations {
 		request.Reads[i] = op.read
 		op.needsDigest = request.NeedsDigests

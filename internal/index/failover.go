@@ -35,7 +35,6 @@ type batch struct {
 // The question also makes them check on their leader. An operation whose range has another leader
 // leaves its batch with an unknown outcome, as after a timeout, and is sent to that leader at once.
 // A store that is only slow remains the leader, and receives no second attempt.
-// A read does not wait for another leader if a replica in this site can serve it.
 type storeMonitor struct {
 	client *Client
 	nodeID uint32
@@ -122,12 +121,12 @@ func (m *storeMonitor) lookUpLeadersLocked() {
 				continue
 			}
 			route := c.routes.find(op.key)
-			if isIncluded[route.RangeId] || len(request.Keys) == maxLookupKeys {
+			if isIncluded[route.GetRangeId()] || len(request.Keys) == maxLookupKeys {
 				continue
 			}
-			isIncluded[route.RangeId] = true
+			isIncluded[route.GetRangeId()] = true
 			request.Keys = append(request.Keys, op.key)
-			otherIDs := slices.DeleteFunc(slices.Clone(route.NodeIds), func(nodeID uint32) bool { return nodeID == m.nodeID })
+			otherIDs := slices.DeleteFunc(slices.Clone(route.GetNodeIds()), func(nodeID uint32) bool { return nodeID == m.nodeID })
 			nodeIDs = c.addLookupNodes(nodeIDs, otherIDs)
 			// One of these stores will lead, and the handshake takes as long as its election.
 			for _, nodeID := range otherIDs {
@@ -164,9 +163,8 @@ func (m *storeMonitor) takeRedirectedOperations() (redirected []*operation, empt
 			if op == nil {
 				continue
 			}
-			leaderID := m.client.routes.find(op.key).LeaderNodeId
-			op.isLeaderSilent = leaderID == 0 || leaderID == m.nodeID
-			if op.isLeaderSilent && m.client.findLocalReplica(op) == 0 {
+			leaderID := m.client.routes.find(op.key).GetLeaderNodeId()
+			if leaderID == 0 || leaderID == m.nodeID {
 				remainingCount++
 				continue
 			}

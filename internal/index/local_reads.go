@@ -15,17 +15,13 @@ import (
 const (
 	// maxLocalAttempts of a read go to replicas that need not lead. The later ones go to the leader.
 	maxLocalAttempts = 2
-	// The timeout of such an attempt is minLocalTimeout plus localTimeoutFactor times the fastest Get.
-	minLocalTimeout    = 100 * time.Millisecond
-	localTimeoutFactor = 2
-	// After a failure, a store gets no reads for failureExclusion, and is the last choice for failureRetention.
+	// A store gets no reads for failureExclusion after it has been unreachable or has left a read unserved.
 	failureExclusion = 2 * time.Second
-	failureRetention = 30 * time.Second
+	// A store is the last choice for slownessRetention after it has been unreachable,
+	// or has left a read late or unserved. A batch that it serves ends that time.
+	slownessRetention = 5 * time.Second
 	// A store counts as a busy leader for leaderRetention after it has committed a mutation of this client.
 	leaderRetention = 2 * time.Second
-	// A store serves up to maxLocalReadRate reads per second of all gateways in its site.
-	maxLocalReadRate = 3000
-	readRateWindow   = 500 * time.Millisecond
 )
 
 // localStores chooses a replica in the client's site for a linearizable read.
@@ -33,8 +29,8 @@ const (
 // Such a replica answers in one round trip between sites, where a leader in another site needs two, and it
 // needs no leader. Reads prefer it where sites are far apart, and use it everywhere when the leader is silent.
 // Its polls cost no packets if its store runs Raft rounds anyway, so gateways prefer a busy leader. All
-// gateways of a site choose the same one for a range. The reads that would overload it return to the
-// ranges' leaders, which split and move their ranges by load. See journal/quorum-reads.md.
+// gateways of a site choose the same one for a range. Reads leave a store that they overload,
+// because they become late there. See journal/quorum-reads.md.
 type localStores struct {
 	mutex    sync.Mutex
 	byNodeID map[uint32]*storeHistory
@@ -43,11 +39,14 @@ type localStores struct {
 type storeHistory struct {
 	commitTime  time.Time
 	failureTime time.Time
+	slowTime    time.Time
 	// servedSendTime is the latest send time of a batch that the store has served in full.
 	servedSendTime time.Time
-	// The store was chosen for readCount reads since windowStart, and for previousReadCount in the window before.
-	windowStart                  time.Time
-	readCount, previousReadCount int
+}
+
+func (h *storeHistory) recordFailure(now time.Time) {
+	h.failureTime = now
+	h.slowTime = now
 }
 
 func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
@@ -55,20 +54,6 @@ func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
 		s.byNodeID[nodeID] = new(storeHistory)
 	}
 	return s.byNodeID[nodeID]
-}
-
-// recordRead counts a read for nodeID, and returns that store's recent reads per second.
-func (s *localStores) recordRead(nodeID uint32) float64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	history := s.findHistoryLocked(nodeID)
-	if elapsed := time.Since(history.windowStart); elapsed >= readRateWindow {
-		history.previousReadCount = history.readCount / int(elapsed/readRateWindow)
-		history.readCount = 0
-		history.windowStart = time.Now()
-	}
-	history.readCount++
-	return float64(max(history.readCount, history.previousReadCount)) / readRateWindow.Seconds()
 }
 
 func (s *localStores) recordCommit(nodeID uint32) {
@@ -82,31 +67,38 @@ func (s *localStores) recordCommit(nodeID uint32) {
 func (s *localStores) recordBatch(nodeID uint32, sendTime time.Time, isServed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch history := s.findHistoryLocked(nodeID); {
+	history := s.findHistoryLocked(nodeID)
+	if isServed {
+		history.slowTime = time.Time{}
+	}
+	switch {
 	case history.servedSendTime.After(sendTime):
 	case isServed:
 		history.servedSendTime = sendTime
 	default:
-		history.failureTime = time.Now()
+		history.recordFailure(time.Now())
+	}
+}
+
+// recordLateRead ignores a read from sendTime if the store has served a later batch, as recordBatch does.
+func (s *localStores) recordLateRead(nodeID uint32, sendTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if history := s.findHistoryLocked(nodeID); !history.servedSendTime.After(sendTime) {
+		history.slowTime = time.Now()
 	}
 }
 
 // storeRank orders the stores of a site. The lowest is the best.
 type storeRank struct {
-	remainingFailureRetention time.Duration
-	idlePenalty               int
-	offsetFromLeader          int
+	remainingSlownessRetention time.Duration
+	idlePenalty                int
+	offsetFromLeader           int
 }
 
 func (r storeRank) compare(other storeRank) int {
-	return cmp.Or(cmp.Compare(r.idlePenalty, other.idlePenalty),
-		cmp.Compare(r.remainingFailureRetention, other.remainingFailureRetention), cmp.Compare(r.offsetFromLeader, other.offsetFromLeader))
-}
-
-// admitLocalRead counts a read, and reports whether nodeID can serve as many for every gateway of this site.
-// The limit also applies when a leader is silent: an overloaded one would pass its overload on to that store.
-func (c *Client) admitLocalRead(nodeID uint32) bool {
-	return c.localStores.recordRead(nodeID)*float64(max(1, c.loadGatewayCount().inOwnSite)) <= maxLocalReadRate
+	return cmp.Or(cmp.Compare(r.remainingSlownessRetention, other.remainingSlownessRetention), cmp.Compare(r.idlePenalty, other.idlePenalty),
+		cmp.Compare(r.offsetFromLeader, other.offsetFromLeader))
 }
 
 // findIndexInSite returns the number of the route's nodes in the site of nodeID that have a lower ID.
@@ -138,15 +130,17 @@ func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal 
 		}
 		history := c.localStores.findHistoryLocked(nodeID)
 		if nodes[nodeID].GetDown() || !c.config.Transport.IsReachable(nodeID) {
-			history.failureTime = now // It will have a backlog when it returns.
+			history.recordFailure(now) // It will have a backlog when it returns.
 		}
-		failureAge := now.Sub(history.failureTime)
-		rank := storeRank{remainingFailureRetention: max(0, failureRetention-failureAge)}
+		if now.Sub(history.failureTime) < failureExclusion {
+			continue
+		}
+		rank := storeRank{remainingSlownessRetention: slownessRetention - min(slownessRetention, now.Sub(history.slowTime))}
 		rank.offsetFromLeader = (findIndexInSite(route, nodes, nodeID) - leaderIndex + len(route.NodeIds)) % len(route.NodeIds)
 		if now.Sub(history.commitTime) > leaderRetention {
 			rank.idlePenalty = 1
 		}
-		if failureAge >= failureExclusion && (bestID == 0 || rank.compare(best) < 0) {
+		if bestID == 0 || rank.compare(best) < 0 {
 			best = rank
 			bestID = nodeID
 		}
@@ -154,33 +148,21 @@ func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal 
 	return bestID
 }
 
-// findLocalReplica returns the replica in this site for the next attempt of op, or 0. After a timeout it
-// returns one in another site, because all stores of this site may have failed together.
-func (c *Client) findLocalReplica(op *operation) uint32 {
-	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts {
-		return 0
-	}
-	if !op.isLeaderSilent && !c.hasDistantSites() {
-		return 0
-	}
+// chooseReadReplica is chooseReplica for the range of op. It returns 0 if that range is unknown.
+func (c *Client) chooseReadReplica(op *operation, excludedID uint32, isLocal bool) uint32 {
 	route := c.routes.find(op.key)
 	if route == nil || !getRouteSpan(route).Contains(op.key) {
 		return 0
 	}
-	var excludedID uint32
-	if op.isLeaderSilent {
-		excludedID = route.LeaderNodeId
-	}
-	nodeID := c.chooseReplica(route, excludedID, !op.hasLocalTimeout)
-	if nodeID == 0 || !c.admitLocalRead(nodeID) {
-		return 0
-	}
-	return nodeID
+	return c.chooseReplica(route, excludedID, isLocal)
 }
 
 // sendToLocalReplica returns false if the next attempt of op is for the leader.
 func (c *Client) sendToLocalReplica(op *operation) bool {
-	nodeID := c.findLocalReplica(op)
+	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !op.hasNoLeader && !c.hasDistantSites() {
+		return false
+	}
+	nodeID := c.chooseReadReplica(op, 0, true)
 	if nodeID == 0 {
 		return false
 	}
@@ -198,7 +180,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 	}
 	request := c.buildReadBatch(operations)
 	request.AllowsFollower = true
-	timeout := min(minLocalTimeout+localTimeoutFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
+	timeout := min(minSilence+silenceLatencyFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
 	sendTime := time.Now()
 	c.sendPeeks(nodeID, takePeeks(operations...)...) // Both requests usually share a packet.
 	indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
@@ -211,7 +193,6 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 		var unserved []*operation
 		for i, op := range operations {
 			if c.endAttempt(op, results[i], false) {
-				op.hasLocalTimeout = response == nil
 				unserved = append(unserved, op)
 			}
 		}

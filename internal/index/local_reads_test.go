@@ -86,6 +86,19 @@ func TestReadLeavesASiteWhoseStoresAreAllPaused(t *testing.T) {
 	})
 }
 
+// The stores of the client's site are reachable again, but cannot serve a read yet.
+func TestReadsAvoidStoresThatHaveJustReturned(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		localIDs := []uint32{1, 4, 7}
+		f.Network.Partition(localIDs, []uint32{2, 3, 5, 6, 8, 9})
+		f.Source.SetDown(true, localIDs...)
+		time.Sleep(2 * time.Second) // The leader selects another quorum.
+		f.expectVersion("key", 1)
+		f.Source.SetDown(false, localIDs...)
+		f.expectWithin(failoverRoundTrip*5/2, func() { f.expectVersion("key", 1) })
+	})
+}
+
 func TestPeekPrecedesTheResultOfItsGet(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		peekedIDs := make(chan uint64, 1)
@@ -128,20 +141,27 @@ func TestReadsUseTheStoreWithTheLeadersIndexInItsSite(t *testing.T) {
 	}
 }
 
-// With 100 gateways in each site, one of them may send a store 15 reads in half a second.
-func TestManyGatewaysReadLocallyUpToTheirShareOfAStore(t *testing.T) {
+func TestManyGatewaysReadLocally(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		for i := uint32(1); i < 300; i++ {
 			f.Source.AddGateway(indextest.FirstClientID + i)
 		}
 		time.Sleep(2 * time.Second)
-		for range 15 {
+		for range 60 {
 			f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 1) })
 		}
-		startTime := time.Now()
-		f.expectVersion("key", 1)
-		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
-			t.Errorf("read above the limit took %v, expected the two round trips of the remote leader", elapsed)
+	})
+}
+
+func TestLateReadIsHedgedAndLaterReadsAvoidItsStore(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		for range 30 {
+			f.expectVersion("key", 1)
 		}
+		f.Network.Pause(1)
+		defer f.Network.Resume(1)
+		f.put("key", 2)
+		f.expectWithin(failoverRoundTrip*4, func() { f.expectVersion("key", 2) })
+		f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 2) })
 	})
 }

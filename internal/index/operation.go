@@ -9,24 +9,26 @@ import (
 )
 
 // operation is one mutation or read through all of its attempts, of which at most one is in flight.
+// The hedges of a read are not attempts.
 type operation struct {
 	key        []byte
 	mutation   *indexpb.Mutation // Nil for a read.
 	read       *indexpb.Read
+	onPeek     func(*indexpb.Object) // Ignores all calls but the first.
 	completion *completion
 	// lastRetryTime leaves a retry the time to be answered before the caller's deadline. It is zero
 	// without a deadline.
 	lastRetryTime time.Time
+	destinationID atomic.Uint32 // Of the latest attempt.
 
 	// The next fields belong to the queue, call or timer that holds the operation.
-	onPeek            func(*indexpb.Object) // Nil once the peek was sent.
-	redirectCount     int                   // Since the last backoff.
+	hasSentPeek       bool
+	redirectCount     int // Since the last backoff.
 	backoffCount      int
 	lookupCount       int // Of lookups that found no leader.
 	timeoutCount      int
 	localAttemptCount int       // Of attempts at a replica in this site that need not lead.
-	hasLocalTimeout   bool      // A replica in this site has not answered.
-	isLeaderSilent    bool      // The leader is unknown, unreachable or silent.
+	hasNoLeader       bool      // A lookup found no reachable leader.
 	routeUpdateCount  uint64    // Of the route cache, when the destination was chosen.
 	firstRefusalTime  time.Time // Of the first OVERLOADED result of a mutation.
 	needsAllCells     bool      // The stores of the cached route do not know the key.
@@ -79,11 +81,29 @@ func (op *operation) endAttempt(result *indexpb.Result, isExpired bool) (needsRe
 			return true
 		}
 	}
+	op.completeLocked(result)
+	return false
+}
+
+// endHedge completes a read with result, if that is final and the first, and prevents further attempts.
+func (op *operation) endHedge(result *indexpb.Result) {
+	switch result.Status {
+	case indexpb.Status_UNKNOWN, indexpb.Status_WRONG_OWNER, indexpb.Status_OVERLOADED:
+		return
+	}
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	if !op.isAbandoned && op.result == nil {
+		op.isAbandoned = true
+		op.completeLocked(result)
+	}
+}
+
+func (op *operation) completeLocked(result *indexpb.Result) {
 	op.result = result
 	if op.completion.remainingCount.Add(-1) == 0 {
 		close(op.completion.done)
 	}
-	return false
 }
 
 // abandon prevents further attempts. It returns false if the operation has a result.

@@ -40,9 +40,9 @@ type peek struct {
 // takePeeks returns the peeks that operations have not sent yet.
 func takePeeks(operations ...*operation) (peeks []peek) {
 	for _, op := range operations {
-		if op.onPeek != nil {
+		if op.onPeek != nil && !op.hasSentPeek {
 			peeks = append(peeks, peek{read: op.read, onObject: op.onPeek})
-			op.onPeek = nil
+			op.hasSentPeek = true
 		}
 	}
 	return peeks

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -39,7 +40,11 @@ type VersionRead struct {
 func (c *Client) ReadVersion(ctx context.Context, key Key, selector *indexpb.VersionSelector, onPeek func(*indexpb.Object)) (VersionRead, error) {
 	start := time.Now()
 	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector}
-	op := &operation{key: read.Key, read: read, onPeek: onPeek}
+	op := &operation{key: read.Key, read: read}
+	if onPeek != nil {
+		var once sync.Once
+		op.onPeek = func(object *indexpb.Object) { once.Do(func() { onPeek(object) }) }
+	}
 	if err := c.execute(ctx, op); err != nil {
 		return VersionRead{}, err
 	}

@@ -133,7 +133,7 @@ func (c *Client) finishLookup(operations []*operation, isComplete bool) {
 	for _, op := range operations {
 		op.needsAllCells = op.needsAllCells || !isComplete
 		op.lookupCount++
-		op.isLeaderSilent = true
+		op.hasNoLeader = true
 	}
 	c.retryAfterBackoff(operations, func(op *operation) int { return op.lookupCount / lookupsPerBackoffLevel })
 	// All gateways look up at the same moments, and keep doing so while a range has no leader.

@@ -86,6 +86,17 @@ func (s *Source) AddGateway(nodeID uint32) {
 	})
 }
 
+// SetDown publishes a map in which the nodes are down or up.
+func (s *Source) SetDown(isDown bool, nodeIDs ...uint32) {
+	s.publish(func(next *cluster.Map) {
+		next.Nodes = maps.Clone(next.Nodes)
+		for _, nodeID := range nodeIDs {
+			next.Nodes[nodeID] = next.Nodes[nodeID].CloneVT()
+			next.Nodes[nodeID].Down = isDown
+		}
+	})
+}
+
 func (s *Source) publish(modify func(*cluster.Map)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
