@@ -393,3 +393,4 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Versioning and lifecycle rules](versioning.md)
 - [Videos in an overload](videos-in-an-overload.md)
 - [The cost of a wake-up](wake-ups.md)
+- [The phases of a recovery](recovery-phases.md)

@@ -55,8 +55,10 @@ func (m *Map) ChooseFirstGeneration() uint64 {
 }
 
 // GetFencedIncarnation returns that of the last recovered span, or zero. It rises with each recovery of the index.
-func (m *Map) GetFencedIncarnation() uint64 {
-	if spans := m.Header.GetRecoveredSpans(); len(spans) > 0 {
+func (m *Map) GetFencedIncarnation() uint64 { return getFencedIncarnation(m.Header) }
+
+func getFencedIncarnation(header *clusterpb.Header) uint64 {
+	if spans := header.GetRecoveredSpans(); len(spans) > 0 {
 		return spans[len(spans)-1].Incarnation
 	}
 	return 0

@@ -39,7 +39,8 @@ func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 }
 
 func (s *Snapshot) addRecoveryFindings(findings *findingList) {
-	findings.addIf(s.Header.HasUnreconciledBuckets, recoveryUnfinished, "the buckets are not reconciled")
+	phase := cluster.GetRecoveryPhase(s.Header)
+	findings.addIf(phase.IsUnfinished(), recoveryUnfinished, "the phase is %q, and the buckets are not reconciled", phase)
 	for _, node := range s.listSortedNodes() {
 		findings.addIf(!node.Down && s.heartbeats[node.Id].GetHasRecoveryFence(), recoveryUnfinished, "%s: its drives are fenced", node.Name)
 	}

@@ -129,7 +129,7 @@ func (s *Store) readReconciledIncarnation(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if clusterMap.Header.HasUnreconciledBuckets {
+	if cluster.GetRecoveryPhase(clusterMap.Header).IsUnfinished() {
 		return 0, errUnreconciledBuckets
 	}
 	return clusterMap.Header.RecoveryIncarnation, nil

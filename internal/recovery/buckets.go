@@ -47,7 +47,7 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 		}
 		bucket, exists := clusterMap.Buckets[bucketID], true
 		// Otherwise an earlier run has reconciled it, and gateways may be deleting it.
-		if clusterMap.Header.HasUnreconciledBuckets || slices.Contains(lostIDs, bucketID) {
+		if cluster.GetRecoveryPhase(clusterMap.Header).IsUnfinished() || slices.Contains(lostIDs, bucketID) {
 			exists, err = c.index.ReconcileBucket(ctx, bucketID)
 		}
 		if err == nil && !exists {
@@ -62,15 +62,6 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 		}
 	}
 	return nil
-}
-
-// finishReconciliation permits the deletion of buckets and the release, unless a recovery after incarnation has begun.
-func (c *Client) finishReconciliation(ctx context.Context, incarnation uint64) error {
-	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
-		if header.RecoveryIncarnation == incarnation {
-			header.HasUnreconciledBuckets = false
-		}
-	})
 }
 
 // reconfigureBuckets makes the ranges of a recovered cluster enforce the versioning states and lifecycle rules

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -174,3 +175,6 @@ func (t *runTable) markRuns(scratch *pebble.DB, baseDigests []uint64) error {
 	}
 	return errors.Join(links.Error(), links.Close())
 }
+
+// selectEarlierMs ignores a time of zero.
+func selectEarlierMs(aMs, bMs int64) int64 { return min(cmp.Or(aMs, bMs), cmp.Or(bMs, aMs)) }

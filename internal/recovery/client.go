@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
@@ -255,21 +257,16 @@ func (c *Client) readMap(ctx context.Context) (*cluster.Map, error) {
 // recovery is unfinished.
 func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 	clusterMap, err := c.readMap(ctx)
-	if err != nil || clusterMap.Header.RecoveryHold == "" {
+	if err != nil || cluster.GetRecoveryPhase(clusterMap.Header) == cluster.RecoveryNone {
 		return false, err
 	}
 	surveyed, lost, err := c.surveyLostSpans(ctx, declaration{}, backup.IndexStore, nil)
 	recorded := clusterMap.Header.CloneVT()
-	addRecoveredSpans(recorded, surveyed.assignNewestDescriptors())
-	if err != nil || len(lost) > 0 || clusterMap.Header.HasUnreconciledBuckets || !recorded.EqualVT(clusterMap.Header) {
-		return false, errors.Join(errors.New("the recovery has not finished; wait for 'tristore admin recover --confirm', or repeat it"), err)
+	state.AddRecoveredSpans(recorded, surveyed.listIncarnations())
+	if err != nil || len(lost) > 0 || !recorded.EqualVT(clusterMap.Header) {
+		return false, errors.Join(state.ErrRecoveryUnfinished, err)
 	}
-	return true, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
-		if header.DeletionsSuspendedReason == header.RecoveryHold {
-			header.DeletionsSuspendedReason = ""
-		}
-		header.RecoveryHold = ""
-		header.RecoveryPointMs = 0
-		header.MayHaveLogGaps = false
-	})
+	var refusal error
+	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { refusal = state.ReleaseRecovery(header, recorded.RecoveryIncarnation) })
+	return refusal == nil, cmp.Or(refusal, err)
 }

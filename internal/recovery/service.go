@@ -354,7 +354,6 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 func (r *restoration) finishControl(ctx context.Context, batch *replication.Batch) error {
 	completion := state.Recovery{
 		Incarnation:  replication.GetIncarnation(r.request.Template.Generation),
-		Hold:         holdReason,
 		StorageNodes: r.request.StorageNodes,
 		NewestGroups: r.request.PlacementGroups,
 		ListNewerExtents: func(afterSequence uint64) (state.DriveListing, error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
@@ -52,7 +53,10 @@ func TestAdminCommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 func TestRecoveryFinishesOneThatWasReleasedTooEarly(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		// From release.RecoveryPhases on, control rejects such a release.
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, ModifyEnvironment: func(_ int, environment *node.Environment) {
+			environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.RecoveryPhases - 1}
+		}})
 		requireNoError(t, f.Node(0).Control.ModifyHeader(t.Context(), func(header *clusterpb.Header) { header.HasUnreconciledBuckets = true }))
 		if report, err := f.recoverMetadata(); err != nil || !report.IsHeld {
 			t.Fatalf("the recovery gave %+v and %v, expected that it continues", report, err)

@@ -39,6 +39,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkScopes(current, change.AccessKeys),
 		checkKeyCount(current, change),
 		checkHeader(current.Header, change.Header, current.Version),
+		checkRecoveryTransition(current, change.Header),
 		checkClusterVersion(current, change),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),

@@ -71,9 +71,7 @@ type DriveListing struct {
 
 // Recovery completes the rows that a metadata recovery has restored.
 type Recovery struct {
-	// Incarnation and Hold are the arguments of BeginIncarnation.
 	Incarnation uint64
-	Hold        string
 	// ListNewerExtents selects the extents with a sequence number above afterSequence.
 	// It fails if too few drives of a group answer, because a missed extent would later be deleted.
 	ListNewerExtents func(afterSequence uint64) (DriveListing, error)
@@ -111,7 +109,7 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	change.Header.TombstoneFloor = m.counters.MapVersion
 	change.Header.Epoch += advance
 	change.Header.IndexBootstrapped = true
-	BeginIncarnation(change.Header, recovery.Incarnation, recovery.Hold)
+	BeginIncarnation(change.Header, recovery.Incarnation)
 	for _, group := range change.Groups {
 		group.Generation += advance
 		group.State = clusterpb.Group_FENCING
@@ -145,18 +143,6 @@ func (m *Machine) restoreLostExtents(writer Writer, recovery Recovery, epoch uin
 		}
 	}
 	return nil
-}
-
-// BeginIncarnation records a recovery in header, and suspends deletions with the reason hold. It starts a new epoch,
-// and makes the writers give up the extents of all earlier ones.
-func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string) {
-	header.RecoveryIncarnation = incarnation
-	header.RecoveryHold = hold
-	header.HasUnreconciledBuckets = true
-	header.CompletedErasureMs = 0
-	header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, hold)
-	header.CollectableEpoch = header.Epoch
-	header.Epoch++
 }
 
 // restoreBucket makes a bucket that is unknown or deleted active, so that its objects can be read and deleted.
