@@ -301,6 +301,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Pacing large objects](bulk-pacing.md)
 - [Scheduling a node's link](link-scheduler.md)
 - [Units and packets per PUT](units-per-put.md)
+- [Slow storage machines](peer-health.md)
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)
 - [Checks of the redesigns of 0.5.0](checks-0.5.0.md)
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)

@@ -1,5 +1,7 @@
 # Pacing large objects
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacers.
+
 ## Problem
 
 On separate machines the main job missed its objective by its tail, with half of the cores idle: PUT p50 was

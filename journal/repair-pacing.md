@@ -1,5 +1,7 @@
 # Repair beside clients
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacers.
+
 ## Problem
 
 On the [reference cluster](reference-cluster.md), a site outage kept the objective at 4,000 PUT/s, and six rebuilding drives made half of the PUTs late.

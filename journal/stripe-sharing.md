@@ -1,5 +1,7 @@
 # Fewer stripes on more gateways
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacers.
+
 ## Problem
 
 On separate machines, gateways saturated while 60% of the cores were idle. A PUT of the main job, with its share of the reads,

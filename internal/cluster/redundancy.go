@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // SelectSlots returns the slots of group whose drives satisfy isSelected.
@@ -36,6 +39,15 @@ func (m *Map) IsFencedApartFromRemoved(group *clusterpb.Group, fenced erasure.Sl
 // the maps of their nodes must hold it too.
 func (m *Map) NeedsMapFence(group *clusterpb.Group) bool {
 	return !erasure.IsGroupFenced(len(group.DriveIds), m.FindOnlineSlots(group))
+}
+
+// ListWriteGeometries returns the geometries that the cluster version allows for a new extent in a group
+// of width slots, in order of preference. The first uses all sites.
+func (m *Map) ListWriteGeometries(width int) []erasure.Geometry {
+	if m.Supports(release.ExtraMirroredParity) {
+		return erasure.GroupGeometries(width)
+	}
+	return slices.DeleteFunc(erasure.GroupGeometries(width), erasure.Geometry.HasExtraMirroredParity)
 }
 
 // FindUnavailableSites reports, for each site, whether more than half of its nodes are down.

@@ -82,11 +82,24 @@ func GroupGeometries(width int) []Geometry {
 			geometries = append(geometries, geometry)
 		}
 	}
-	return append(geometries, ReedSolomonGeometries(width)...)
+	reedSolomon := ReedSolomonGeometries(width)
+	for _, geometry := range reedSolomon {
+		if mirrored := geometry | localParityFlag; mirrored.HasExtraMirroredParity() {
+			geometries = append(geometries, mirrored)
+		}
+	}
+	return append(geometries, reedSolomon...)
+}
+
+// HasExtraMirroredParity reports whether both sites of a two-site geometry hold the same shards, of which more
+// than two are parity. Such a geometry, 9+15 on 36 slots, lets a stripe skip two slots of each site.
+func (g Geometry) HasExtraMirroredParity() bool {
+	_, hasTwoSites := g.ExcludedSite()
+	return hasTwoSites && g.HasLocalParity() && g.DataShards() < g.Width()/SiteCount-2
 }
 
 // ReedSolomonGeometries returns the geometries without local parity, the three-site one first. Writers use
-// them until the cluster version allows local parity, and 9+15 also where 10+14 would skip too many slots.
+// them until the cluster version allows the same geometry with local parity.
 func ReedSolomonGeometries(width int) []Geometry {
 	geometries := []Geometry{DefaultGeometry(width).WithoutLocalParity()}
 	slotsPerSite := width / SiteCount

@@ -179,7 +179,10 @@ func TestMarginAndDurabilityMatchExhaustiveSearch(t *testing.T) {
 
 func TestEverySlotDecodesFromItsTriple(t *testing.T) {
 	for _, width := range append([]int{12, 24, 36}, WideWidths()...) {
-		for _, geometry := range GroupGeometries(width)[:1+SiteCount] {
+		for _, geometry := range GroupGeometries(width) {
+			if !geometry.HasLocalParity() {
+				continue
+			}
 			shards := encodeShards(t, geometry, makeRandomShards(width, 4092))
 			for slot := range geometry.Slots().All() {
 				expected, sources := bytes.Clone(shards[slot]), geometry.LocalSources(slot)

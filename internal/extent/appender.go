@@ -10,15 +10,16 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
 // Appender writes the stripes of one open extent synchronously, for callers that need no pipeline.
 type Appender struct {
 	Drives *drive.Client
-	// Health, unless it is nil, observes the appends.
-	Health *DriveHealth
-	Class  drive.Class
+	// Peers, unless it is nil, observes the appends.
+	Peers *peerhealth.View
+	Class drive.Class
 	// Timeout bounds each append. A stripe that can be acknowledged waits at most StragglerTimeout for
 	// its remaining slots.
 	Timeout, StragglerTimeout time.Duration
@@ -95,13 +96,13 @@ func (a *Appender) sendUnit(ctx context.Context, slot int, stripeBlock uint32, u
 }
 
 func (a *Appender) sendBlocks(drives *drive.Client, shard drive.Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload, done func(error)) {
-	var startTime time.Time
-	if a.Health != nil {
-		startTime = a.Health.StartRequest(shard.DriveID)
+	var request peerhealth.Request
+	if a.Peers != nil {
+		request = a.Peers.StartRequest(peerhealth.BackgroundAppend, shard)
 	}
 	drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, syncedEnd, blocks, a.Timeout, func(err error) {
-		if a.Health != nil {
-			a.Health.FinishRequest(shard.DriveID, startTime, err)
+		if a.Peers != nil {
+			a.Peers.FinishRequest(request, err)
 		}
 		done(err)
 	})

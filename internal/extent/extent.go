@@ -1,4 +1,4 @@
-// Package extent has the errors, dependencies and drive health that its subpackages share: format encodes
+// Package extent has the errors, dependencies and choice of geometry that its subpackages share: format encodes
 // stripes, writer stores records in them, reader reads and verifies them, and seal ends extents.
 // The tests in this directory run those packages together on simulated drives.
 //
@@ -26,6 +26,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
 var (
@@ -71,8 +72,8 @@ type Dependencies struct {
 	Hook       fault.Hook
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
-	// SiteMonitor may be nil, for one that is not shared.
-	SiteMonitor *SiteMonitor
+	// Peers may be nil, for a view that is not shared.
+	Peers *peerhealth.View
 }
 
 func (d Dependencies) ApplyDefaults() Dependencies {
@@ -80,6 +81,9 @@ func (d Dependencies) ApplyDefaults() Dependencies {
 		d.Logger = slog.New(slog.DiscardHandler)
 	}
 	d.Flow = d.Flow.OrDefault()
+	if d.Peers == nil {
+		d.Peers = peerhealth.NewView(d.Drives.IsReachable)
+	}
 	return d
 }
 

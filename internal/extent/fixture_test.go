@@ -320,9 +320,7 @@ const (
 	preferredGroupCount      = 2
 	maxWastedHedges          = 16
 	minBulkSharingUploads    = 5
-	pacingPeriod             = 250 * time.Millisecond
 	maxDriveStragglerBytes   = 8 << 20
 	smallWindowBytes         = 16 << 20
-	maxBaseInterval          = 45 * time.Millisecond
-	maxIntervalPerSlot       = 500 * time.Microsecond
+	maxStripeInterval        = 45 * time.Millisecond
 )

@@ -1,23 +1,46 @@
 package extent
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
-// A penalty ranks the ways to write to a group; the lowest is the best. Each skipped slot adds one.
+// A penalty ranks the ways to write to a group; the lowest is the best. It is the sum of the stall risk,
+// skippedSlotPenalty for each skipped slot, and TwoSitePenalty for a two-site geometry.
 const (
-	TwoSitePenalty    = 100
-	UnwritablePenalty = 1000
-	NoSpacePenalty    = UnwritablePenalty + 1
+	skippedSlotPenalty = 4 // It exceeds every stall risk, and divides TwoSitePenalty.
+	TwoSitePenalty     = 100
+	UnwritablePenalty  = 1000
+	NoSpacePenalty     = UnwritablePenalty + 1
 )
 
-// ComputePenalty rates writing in geometry without the unavailable slots.
-func ComputePenalty(geometry erasure.Geometry, unavailable erasure.SlotSet) int {
-	if !geometry.CanAcknowledge(geometry.Slots().Subtract(unavailable)) {
+// computeStallRisk returns 2 if the stall of one slow node can delay a stripe in the available slots, 1 if that
+// takes two slow nodes, and otherwise 0.
+func computeStallRisk(geometry erasure.Geometry, available erasure.SlotSet, slowNodes []erasure.SlotSet) (risk int) {
+	for index, first := range slowNodes {
+		remaining := available.Subtract(first)
+		if !geometry.CanAcknowledge(remaining) {
+			return 2
+		}
+		for _, second := range slowNodes[:index] {
+			if risk == 0 && !geometry.CanAcknowledge(remaining.Subtract(second)) {
+				risk = 1
+			}
+		}
+	}
+	return risk
+}
+
+// ComputePenalty rates writing in geometry without the unavailable slots of health.
+func ComputePenalty(geometry erasure.Geometry, health peerhealth.Assessment) int {
+	available := geometry.Slots().Subtract(health.Unavailable)
+	if !geometry.CanAcknowledge(available) {
 		return UnwritablePenalty
 	}
-	penalty := geometry.Slots().Intersect(unavailable).Count()
+	penalty := skippedSlotPenalty*geometry.Slots().Subtract(available).Count() + computeStallRisk(geometry, available, health.SlowNodes)
 	if _, excluded := geometry.ExcludedSite(); excluded {
 		penalty += TwoSitePenalty
 	}
@@ -29,43 +52,40 @@ func IsLowestPenalty(clusterMap *cluster.Map, penalty int) bool {
 	return penalty == 0 || penalty == TwoSitePenalty && clusterMap.FindUnavailableSites() != [cluster.SiteCount]bool{}
 }
 
-// AssessGroup returns the slots to avoid, and those whose drives are full. A full drive is never skipped,
-// because the backfill would have no space either. Only a geometry without its site can be written.
-func (h *DriveHealth) AssessGroup(clusterMap *cluster.Map, driveIDs []uint64) (unavailable, full erasure.SlotSet) {
-	slots := erasure.AllSlots(len(driveIDs))
-	unavailable, full = h.AssessSlots(clusterMap, driveIDs, slots)
-	for slot := range slots.Subtract(unavailable).All() {
-		if clusterMap.Drives[driveIDs[slot]].Full {
-			full = full.With(slot)
-		}
+// FindAcceptablePenalty returns the highest penalty of the groups that a writer should choose from, given those of
+// all groups. It is the lowest one, except that it admits as much stall risk as a quarter of the otherwise best groups
+// need: all gateways see the same slow nodes, and would overload the few groups without any.
+func FindAcceptablePenalty(penalties []int) int {
+	if len(penalties) == 0 {
+		return UnwritablePenalty
 	}
-	return unavailable, full
+	slices.Sort(penalties)
+	if penalties[0] >= UnwritablePenalty {
+		return UnwritablePenalty
+	}
+	equalCount, _ := slices.BinarySearch(penalties, (penalties[0]/skippedSlotPenalty+1)*skippedSlotPenalty)
+	return penalties[(equalCount-1)/4]
 }
 
-// HasSpace reports whether geometry uses none of the full slots.
+// HasSpace reports whether geometry uses none of the full slots. A full drive is never skipped,
+// because the backfill would have no space either.
 func HasSpace(geometry erasure.Geometry, full erasure.SlotSet) bool {
 	return geometry.Slots().Intersect(full).IsEmpty()
 }
 
-// SelectGeometry returns the best geometry for a new extent on driveIDs, or zero, and its penalty.
+// SelectGeometry returns the best geometry for a new extent on a group of width slots, or zero, and its penalty.
 // It makes no call to control.
-func (h *DriveHealth) SelectGeometry(clusterMap *cluster.Map, driveIDs []uint64) (best erasure.Geometry, bestPenalty int) {
-	unavailable, full := h.AssessGroup(clusterMap, driveIDs)
-	return SelectGeometryForSlots(clusterMap, len(driveIDs), unavailable, full)
-}
-
-// SelectGeometryForSlots is DriveHealth.SelectGeometry for a group of width slots that the caller has assessed.
-func SelectGeometryForSlots(clusterMap *cluster.Map, width int, unavailable, full erasure.SlotSet) (best erasure.Geometry, bestPenalty int) {
+func SelectGeometry(clusterMap *cluster.Map, width int, health peerhealth.Assessment) (best erasure.Geometry, bestPenalty int) {
 	bestPenalty = UnwritablePenalty
-	for _, geometry := range erasure.GroupGeometries(width) {
-		if penalty := ComputePenalty(geometry, unavailable); penalty < bestPenalty && HasSpace(geometry, full) {
+	for _, geometry := range clusterMap.ListWriteGeometries(width) {
+		if penalty := ComputePenalty(geometry, health); penalty < bestPenalty && HasSpace(geometry, health.Full) {
 			best, bestPenalty = geometry, penalty
 		}
 		if bestPenalty < TwoSitePenalty {
 			break
 		}
 	}
-	if bestPenalty == UnwritablePenalty && !full.IsEmpty() {
+	if bestPenalty == UnwritablePenalty && !health.Full.IsEmpty() {
 		return 0, NoSpacePenalty
 	}
 	return best, bestPenalty

@@ -18,7 +18,6 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
-	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -34,7 +33,7 @@ func TestLargeUploadDoesNotDelaySmallRecordsOnSharedDrives(t *testing.T) {
 		for range 16 {
 			waitForLastRecord = f.startWrite(upload, minBulkRecordSize)
 		}
-		const unitWriteTime = 70 * time.Millisecond // Of a full stripe. Without pacing, four are queued.
+		const unitWriteTime = 70 * time.Millisecond // Of a full stripe. Without scheduling, four are queued.
 		for range 10 {
 			f.writeRecordWithin(writer, 100, oneRoundTrip+unitWriteTime)
 		}
@@ -155,19 +154,18 @@ func TestSplitUnitIsSyncedOnlyIfEveryRequestSucceeds(t *testing.T) {
 }
 
 // startSmallUploads starts an upload of 100 bytes every 2 ms for duration. Each takes commitLatency to
-// commit. The returned function waits for them, and returns the locators' stripe blocks and the latencies.
-func (f *fixture) startSmallUploads(t *testing.T, target *writer.Writer, duration, commitLatency time.Duration) func() ([]uint32, []time.Duration) {
+// commit. The returned function waits for them, and returns the latencies.
+func (f *fixture) startSmallUploads(t *testing.T, target *writer.Writer, duration, commitLatency time.Duration) func() []time.Duration {
 	const uploadInterval = 2 * time.Millisecond
-	stripeBlocks := make([]uint32, duration/uploadInterval)
-	latencies := make([]time.Duration, len(stripeBlocks))
+	latencies := make([]time.Duration, duration/uploadInterval)
 	var uploads sync.WaitGroup
-	for index := range stripeBlocks {
+	for index := range latencies {
 		uploads.Go(func() {
 			time.Sleep(time.Duration(index) * uploadInterval)
 			start := time.Now()
 			upload := target.NewUpload()
 			defer upload.Release()
-			record, err := f.startWrite(upload, 100)()
+			_, err := f.startWrite(upload, 100)()
 			if err == nil {
 				_, err = upload.PrepareCommit(t.Context())
 			}
@@ -175,62 +173,46 @@ func (f *fixture) startSmallUploads(t *testing.T, target *writer.Writer, duratio
 				t.Errorf("upload %d: %v", index, err)
 			}
 			time.Sleep(commitLatency)
-			stripeBlocks[index] = record.Locator.GetStripeBlock()
 			latencies[index] = time.Since(start)
 		})
 	}
-	return func() ([]uint32, []time.Duration) {
+	return func() []time.Duration {
 		uploads.Wait()
-		return stripeBlocks, latencies
+		return latencies
 	}
 }
 
-func TestLargeRecordsJoinSmallStripesUnderLoad(t *testing.T) {
+func TestFastCommitsDoNotLengthenTheStripeInterval(t *testing.T) {
+	const expected = maxStripeInterval + oneRoundTrip + siteRoundTrip
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(writerConfig{})
-		smallExtentID := f.writeRecords(writer, 100)[0].Locator.ExtentId
-		waitForSmallUploads := f.startSmallUploads(t, writer, time.Second, siteRoundTrip)
-		time.Sleep(200 * time.Millisecond)
-		reader := f.startReader(readerConfig{})
-		for _, record := range f.writeRecords(writer, minBulkRecordSize, minBulkRecordSize, minBulkRecordSize) {
-			extenttest.RequireEqual(t, "extent of a large record", record.Locator.ExtentId, smallExtentID)
-			f.requireReadable(reader, record)
+		latencies := f.startSmallUploads(t, f.startWriter(writerConfig{}), 6*time.Second, siteRoundTrip)()
+		if actual := slices.Max(latencies[len(latencies)/2:]); actual > expected {
+			t.Errorf("the slowest upload takes %v, expected at most %v", actual, expected)
 		}
-		fullRecord := f.writeRecords(writer, format.MaxRecordSize)[0]
-		extenttest.RequireEqual(t, "a full stripe is in the bulk extent", fullRecord.Locator.ExtentId != smallExtentID, true)
-		waitForSmallUploads()
-		// No further small stripe follows.
-		f.writeRecordWithin(writer, minBulkRecordSize, flow.DefaultConfig().Stripes.MaxJoinDelay+oneRoundTrip)
 	})
 }
 
-func TestStripeIntervalUsesOnlyTheLatencyThatCommitsLeave(t *testing.T) {
-	const (
-		ms           = time.Millisecond
-		baseInterval = maxBaseInterval + 12*maxIntervalPerSlot
-	)
-	config := flow.DefaultConfig().Stripes
-	for _, test := range []struct{ commitLatency, minInterval, maxLatency time.Duration }{
-		{100 * ms, 70 * ms, config.TargetLatency + 5*ms},
-		{170 * ms, baseInterval - 2*ms, baseInterval + oneRoundTrip + 170*ms},
-	} {
-		runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-			stripeBlocks, latencies := f.startSmallUploads(t, f.startWriter(writerConfig{}), 6*time.Second, test.commitLatency)()
-			firstIndex := len(latencies) / 2
-			interval := 3 * time.Second / time.Duration(len(slices.Compact(stripeBlocks[firstIndex:])))
-			if latency := slices.Max(latencies[firstIndex:]); interval < test.minInterval || latency > test.maxLatency {
-				t.Errorf("commits of %v: stripe interval %v and latency %v, expected at least %v and at most %v",
-					test.commitLatency, interval, latency, test.minInterval, test.maxLatency)
-			}
-		})
-	}
-}
-
-func TestLargeRecordDoesNotWaitToJoinAfterSmallUploadsHaveStopped(t *testing.T) {
+func TestLargeUploadFillsASlowLinkWithoutBlockingSmallRecords(t *testing.T) {
+	const bytesPerSecond, recordCount = 15_000_000, 20
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(writerConfig{})
-		f.writeRecords(writer, slices.Repeat([]int{100}, 10)...)
-		time.Sleep(flow.DefaultConfig().Stripes.MaxBulkDelay)
-		f.writeRecordWithin(writer, minBulkRecordSize, flow.DefaultConfig().Stripes.MaxJoinDelay/2)
+		f.writeRecords(writer, 100)
+		f.Network.SetBandwidth(bytesPerSecond, f.Transport.NodeID())
+		upload := writer.NewUpload()
+		defer upload.Release()
+		startTime := time.Now()
+		var waitForLastRecord func() (storedRecord, error)
+		for range recordCount {
+			waitForLastRecord = f.startWrite(upload, format.MaxRecordSize)
+		}
+		for range 20 {
+			f.writeRecordWithin(writer, 100, 500*time.Millisecond)
+		}
+		_, err := waitForLastRecord()
+		extenttest.RequireNoError(t, err)
+		const transferTime = 2 * recordCount * format.MaxRecordSize * time.Second / bytesPerSecond
+		if actual := time.Since(startTime); actual > transferTime*11/10 {
+			t.Errorf("the large upload takes %v, expected at most 10%% more than %v", actual, transferTime)
+		}
 	})
 }

@@ -8,24 +8,77 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/release"
 )
+
+func (f *fixture) setClusterVersion(version release.Version) {
+	f.updateHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(version) })
+}
+
+// writeThreeSiteReedSolomonStripe stores records in the geometry of release 0.2.0, which no writer selects any more.
+func (f *fixture) writeThreeSiteReedSolomonStripe(width int, sizes ...int) (stored []storedRecord) {
+	ctx := f.t.Context()
+	rows, err := f.table.AllocateExtents(ctx, cluster.AllocationRequest{WriterID: 1, Count: 1})
+	extenttest.RequireNoError(f.t, err)
+	row := rows[0]
+	geometry := erasure.DefaultGeometry(width).WithoutLocalParity()
+	encoder, err := erasure.NewEncoder(geometry)
+	extenttest.RequireNoError(f.t, err)
+	var records []format.Record
+	for _, size := range sizes {
+		records = append(records, f.makeRecord(size))
+	}
+	header, entries := format.PlanStripe(row.Id, geometry, 0, records)
+	units := format.EncodeStripe(encoder, header, entries, records)
+	for index, record := range records {
+		stored = append(stored, storedRecord{entries[index], bytes.Clone(record.Data.Bytes)})
+		record.Data.Release()
+	}
+	appender := extent.Appender{
+		Drives: f.Client, Class: drive.ClassClient, Timeout: time.Minute, StragglerTimeout: time.Minute,
+		Geometry: geometry, Shards: extent.LocateShards(f.Source.Map(), row.Id), GroupGeneration: row.GroupGeneration,
+	}
+	_, err = appender.AppendStripe(ctx, 0, units, geometry.Slots())
+	extenttest.RequireNoError(f.t, err)
+	_, err = f.table.SealExtent(ctx, cluster.Seal{ExtentID: row.Id, Geometry: uint32(geometry), BlockCount: header.BlockCount})
+	extenttest.RequireNoError(f.t, err)
+	return stored
+}
+
+func TestThreeSiteReedSolomonIsReadableWithoutASiteAndADrive(t *testing.T) {
+	for width, expectedGeometry := range map[int]string{12: "6+6 Reed-Solomon", 36: "18+18 Reed-Solomon"} {
+		for site := range cluster.SiteCount {
+			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
+				records := f.writeThreeSiteReedSolomonStripe(width, 100, 300_000, 20_000)
+				extenttest.RequireEqual(t, "geometry", getGeometry(records[0]).String(), expectedGeometry)
+				// Reed-Solomon tolerates a second drive too.
+				f.Network.Isolate(append(f.listSiteNodes(site), f.Nodes[(site+1)%cluster.SiteCount].ID, f.Nodes[(site+2)%cluster.SiteCount].ID)...)
+				f.requireReadable(f.startReader(readerConfig{}), records...)
+			})
+		}
+	}
+}
 
 func TestOutageCodeHasFewerDataShardsIfTwoSlotsOfASiteAreSkipped(t *testing.T) {
 	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
 		for slot := range erasure.AllSlots(36).InSite(1).All() {
 			f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
 		}
-		for index, expected := range []string{"10+14 without site 1", "9+15 Reed-Solomon without site 1"} {
+		for index, expected := range []string{"10+14 without site 1", "9+15 without site 1"} {
 			f.markDrivesFailed([]drive.Address{f.Nodes[3*index].Address()})
 			extenttest.RequireEqual(t, "geometry", getGeometry(f.writeSealedRecords(1000)[0]).String(), expected)
 		}
+		f.setClusterVersion(release.ExtraMirroredParity - 1)
+		extenttest.RequireEqual(t, "geometry before the upgrade", getGeometry(f.writeSealedRecords(1000)[0]).String(), "9+15 Reed-Solomon without site 1")
 	})
 }
 
@@ -155,12 +208,13 @@ func (f *fixture) measureReads(reader *reader.Reader, records []storedRecord) (r
 }
 
 func TestReadAmplificationWithoutASite(t *testing.T) {
-	for _, test := range []struct{ width, recordsPerStripe int }{{36, 1}, {36, 20}} {
-		runWithCluster(t, test.width, 1, func(t *testing.T, f *fixture) {
+	const width = 36
+	for _, recordsPerStripe := range []int{1, 20} {
+		runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
 			writer, random := f.startWriter(writerConfig{}), rand.New(rand.NewPCG(1, 2))
 			var records []storedRecord
 			for len(records) < 300 {
-				sizes := make([]int, test.recordsPerStripe)
+				sizes := make([]int, recordsPerStripe)
 				for index := range sizes {
 					sizes[index] = choosePhotoSize(random)
 				}
@@ -169,13 +223,13 @@ func TestReadAmplificationWithoutASite(t *testing.T) {
 			extenttest.RequireNoError(t, writer.Close(t.Context()))
 			reader := f.startReader(readerConfig{})
 			healthyCount, healthyAmplification := f.measureReads(reader, records)
-			for slot := range erasure.AllSlots(test.width).InSite(1).All() {
+			for slot := range erasure.AllSlots(width).InSite(1).All() {
 				f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
 				f.Nodes[slot].Stop()
 			}
 			requestCount, amplification := f.measureReads(reader, records)
 			t.Logf("%v, %d records at once: %.2f requests and %.2f bytes per byte; without a site %.2f and %.2f",
-				getGeometry(records[0]), test.recordsPerStripe, healthyCount, healthyAmplification, requestCount, amplification)
+				getGeometry(records[0]), recordsPerStripe, healthyCount, healthyAmplification, requestCount, amplification)
 			if amplification > 1.5 {
 				t.Errorf("%.2f bytes read per byte, expected at most 1.5", amplification)
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // countDriveReads counts the read operations of each node from now on.
@@ -227,8 +228,13 @@ func TestSlowDriveIsHedged(t *testing.T) {
 }
 
 func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		f.setClusterVersion(release.Baseline)
+		for slot := range erasure.AllSlots(36).InSite(1).With(30).With(33).All() {
+			f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
+		}
 		record := f.writeSealedRecords(100)[0]
+		extenttest.RequireEqual(t, "geometry", getGeometry(record).String(), "9+15 Reed-Solomon without site 1")
 		reader := f.startReader(readerConfig{})
 		for _, node := range []int{0, 3} { // Both are in the reader's site, whose slots a hedge asks first.
 			f.Nodes[node].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
@@ -241,7 +247,12 @@ func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 
 func TestOnlyOutliersAreHedgedWhileAllDrivesAreSlow(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		records := f.writeSealedRecords(slices.Repeat([]int{30_000}, 400)...)
+		var records []storedRecord
+		writer := f.startWriter(writerConfig{})
+		for range 400 { // Each has a stripe of its own, and so starts in slot 0.
+			records = append(records, f.writeRecords(writer, 30_000)...)
+		}
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
 		reader := f.startReader(readerConfig{})
 		f.setDriveSpeed(drivefs.Speed{SeekTime: 200 * time.Millisecond})
 		f.requireReadable(reader, records[:100]...)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
 func TestSilentSiteDelaysAWriteOnlyByItsTimeout(t *testing.T) {
@@ -29,7 +29,7 @@ func TestSilentSiteDelaysAWriteOnlyByItsTimeout(t *testing.T) {
 
 func TestSiteThatReadsFoundSilentDelaysNoWrite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.dependencies.SiteMonitor = new(extent.SiteMonitor)
+		f.dependencies.Peers = peerhealth.NewView(f.Client.IsReachable)
 		writer, reader := f.startWriter(writerConfig{}), f.startReader(readerConfig{})
 		record := f.writeRecords(writer, 100_000)[0]
 		time.Sleep(oneRoundTrip) // The last answers to the write arrive.
@@ -51,18 +51,6 @@ func TestSuddenSlowdownOfAllSitesIsNoOutageOfTheSlowest(t *testing.T) {
 		}
 		f.writeRecords(writer, 1000)
 		extenttest.RequireEqual(t, "failovers", f.getCounter("tristore_extent_failovers_total"), 0)
-	})
-}
-
-func TestOldestRecordsOfABacklogAreWrittenAgainInAStripeOfTheirOwn(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(writerConfig{})
-		f.writeRecords(writer, 1000)
-		f.Network.Isolate(f.listSiteNodes(1)...)
-		records := f.writeRecords(writer, 1_000_000, 1_000_000, 1_000_000)
-		for index, record := range records {
-			extenttest.RequireEqual(t, fmt.Sprint("record ", index, " is in the first stripe"), record.Locator.StripeBlock == 0, index < 2)
-		}
 	})
 }
 

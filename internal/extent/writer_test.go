@@ -77,7 +77,7 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			uploads.Go(func() {
 				defer upload.Release()
 				record, err := wait()
-				if elapsed := time.Since(start); err != nil || elapsed > maxBaseInterval+12*maxIntervalPerSlot+oneRoundTrip {
+				if elapsed := time.Since(start); err != nil || elapsed > maxStripeInterval+oneRoundTrip {
 					t.Errorf("record %d returned %v after %v", index, err, elapsed)
 				}
 				stripeBlocks[index] = record.Locator.GetStripeBlock()
@@ -102,7 +102,7 @@ func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 		for range minBulkSharingUploads {
 			f.startWrite(writer.NewUpload(), 1)
 		}
-		time.Sleep(2 * pacingPeriod) // The uploads remain, and bulk stripes are no longer paced.
+		time.Sleep(2 * time.Second) // The uploads remain, and large objects no longer yield the link.
 		upload, start := writer.NewUpload(), time.Now()
 		var waits []func() (storedRecord, error)
 		for _, size := range append(slices.Repeat([]int{minBulkRecordSize}, 6), 1000) {

@@ -10,6 +10,9 @@ const (
 	cpuSamplesPerInterval = 5
 	// bytesPerCPUCost of a request body take about as much processor time as a request without a body.
 	bytesPerCPUCost = 64 << 10
+	// With fewer than minOverloadRequestCount requests in progress, other processes or the host cause the
+	// delay of a runnable goroutine, and refusals cannot shorten it.
+	minOverloadRequestCount = 16
 )
 
 func computeCPUCost(bodySize int64) int { return 1 + ComputeTransferCost(bodySize)/bytesPerCPUCost }
@@ -20,6 +23,7 @@ type CPULimiter struct {
 	limiter        *Limiter
 	startTime      time.Time
 	nextSampleTime atomic.Int64 // In nanoseconds from startTime.
+	requestCount   atomic.Int64 // Of those in progress.
 }
 
 // NewCPULimiter returns the CPULimiter of one class of requests.
@@ -35,17 +39,30 @@ func (c *CPULimiter) StartRequest(now time.Time, client Client, bodySize int64) 
 		c.nextSampleTime.Store(int64(elapsed + c.limiter.config.Interval/cpuSamplesPerInterval))
 		go c.sampleDelay(time.Now())
 	}
-	return c.limiter.Admit(now, client, computeCPUCost(bodySize))
+	if c.canBeOverloaded() {
+		if err := c.limiter.Admit(now, client, computeCPUCost(bodySize)); err != nil {
+			return err
+		}
+	}
+	c.requestCount.Add(1)
+	return nil
 }
 
 // FinishRequest ends an admitted request.
 func (c *CPULimiter) FinishRequest(bodySize int64) {
+	c.requestCount.Add(-1)
 	c.limiter.RecordCompletion(computeCPUCost(bodySize))
 }
+
+func (c *CPULimiter) canBeOverloaded() bool { return c.requestCount.Load() >= minOverloadRequestCount }
 
 func (c *CPULimiter) sampleDelay(startTime time.Time) {
 	// A new goroutine runs next. One that yields waits in the global run queue, as those woken by sockets do.
 	runtime.Gosched()
 	now := time.Now()
-	c.limiter.RecordDelay(now, now.Sub(startTime))
+	var delay time.Duration
+	if c.canBeOverloaded() {
+		delay = now.Sub(startTime)
+	}
+	c.limiter.RecordDelay(now, delay)
 }

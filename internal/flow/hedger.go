@@ -5,65 +5,81 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Hedger decides when a read stops relying on a slow drive. A hedge reads two to k slots in place of one, which
 // would deepen an overload, so hedges have a budget. Its updates may race; it is a heuristic.
 type Hedger struct {
-	config        HedgingConfig
-	deniedHedges  prometheus.Counter
-	siteLatencies [erasure.SiteCount]atomic.Int64
-	usedTokens    atomic.Int64 // A wasted hedge uses ReadsPerWastedHedge, and each read returns one.
+	config       HedgingConfig
+	deniedHedges prometheus.Counter
+	usedTokens   atomic.Int64 // A wasted hedge uses ReadsPerWastedHedge, and each read returns one.
+	earlyDebt    atomic.Int64 // Each request of an early hedge adds earlyRequestCost.
 }
+
+const (
+	earlyRequestCost     = 1024
+	maxEarlyRequestBurst = 512
+	maxEarlyDebt         = maxEarlyRequestBurst * earlyRequestCost
+)
 
 // NewHedger returns the Hedger of one reader.
 func (p *Policy) NewHedger() *Hedger {
 	return &Hedger{config: p.Hedging, deniedHedges: p.decisions.WithLabelValues(p.Reads.Name, "deny_hedge")}
 }
 
-// RecordLatency reports a successful request to the drive in slot.
-func (h *Hedger) RecordLatency(slot int, latency time.Duration) {
-	average := &h.siteLatencies[erasure.SlotSite(slot)]
-	previous := time.Duration(average.Load())
-	// One slow drive must not raise the delay for its whole site.
-	average.Store(int64(UpdateAverage(previous, min(latency, 2*previous+h.config.MinDelay))))
-}
-
-// StartRead returns how long a read of blockCount blocks in slots waits before it hedges.
-func (h *Hedger) StartRead(slots erasure.SlotSet, blockCount uint32, isBackground bool) time.Duration {
+// StartRead returns how long a read of blockCount blocks from sites with the given average latency waits before it hedges.
+func (h *Hedger) StartRead(latency time.Duration, blockCount uint32, isBackground bool) time.Duration {
 	if !isBackground && h.usedTokens.Load() > 0 {
 		h.usedTokens.Add(-1)
 	}
-	return h.ComputeDelay(slots, blockCount, isBackground)
+	return h.ComputeDelay(latency, blockCount, isBackground)
 }
 
-// ComputeDelay returns the time after which a request for blockCount blocks in slots is late.
-func (h *Hedger) ComputeDelay(slots erasure.SlotSet, blockCount uint32, isBackground bool) time.Duration {
+// ComputeDelay returns the time after which a request for blockCount blocks from sites with the given average latency is late.
+func (h *Hedger) ComputeDelay(latency time.Duration, blockCount uint32, isBackground bool) time.Duration {
 	if isBackground {
 		return h.config.MaxDelay
 	}
-	transferTime := time.Duration(blockCount) * h.config.DelayPerBlock
-	return min(h.config.MinDelay+time.Duration(h.config.LatencyFactor)*h.estimateLatency(slots)+transferTime, h.config.MaxDelay)
+	return min(h.config.MinDelay+time.Duration(h.config.LatencyFactor)*latency+h.estimateTransferTime(blockCount), h.config.MaxDelay)
 }
 
-// estimateLatency returns the highest average latency of the sites of slots.
-func (h *Hedger) estimateLatency(slots erasure.SlotSet) (latency time.Duration) {
-	for site := range erasure.SiteCount {
-		if !slots.InSite(site).IsEmpty() {
-			latency = max(latency, time.Duration(h.siteLatencies[site].Load()))
-		}
+// ComputeEarlyDelay returns the time until an early hedge of a request for blockCount blocks from sites with the given latency limit.
+// It grows to twice that limit as the budget is used, so a short budget serves the slowest reads and not the first ones.
+func (h *Hedger) ComputeEarlyDelay(latencyLimit time.Duration, blockCount uint32) time.Duration {
+	delay := max(latencyLimit, h.config.MinEarlyDelay)
+	return delay + delay*time.Duration(h.earlyDebt.Load())/maxEarlyDebt + h.estimateTransferTime(blockCount)
+}
+
+// estimateTransferTime returns the part of a hedge delay that allows for the size of the read.
+func (h *Hedger) estimateTransferTime(blockCount uint32) time.Duration {
+	return time.Duration(blockCount) * h.config.DelayPerBlock
+}
+
+// EarnEarlyHedges adds a share of a read's requestCount requests to the budget of early hedges, and reports whether
+// it may send one. The share is proportional to the headroom of its sites, from 0 to 1. latency is as for
+// TakeToken, and zero before the first read.
+func (h *Hedger) EarnEarlyHedges(requestCount int, latency time.Duration, headroom float64) bool {
+	share := h.config.EarlyShare * headroom
+	if share == 0 || latency == 0 || latency >= h.config.MaxSiteLatency {
+		return false
 	}
-	return latency
+	h.earlyDebt.Add(-min(int64(share*float64(requestCount)*earlyRequestCost), h.earlyDebt.Load()))
+	return true
 }
 
-// IsOutlier reports whether a read that has waited for elapsed hedges without a token.
-func (h *Hedger) IsOutlier(elapsed time.Duration) bool { return elapsed >= h.config.MaxDelay }
+// TakeEarlyHedge reports whether a read may send requestCount further requests before its hedge delay has
+// passed. They are paid even if they win.
+func (h *Hedger) TakeEarlyHedge(requestCount int) bool {
+	if h.earlyDebt.Load() >= maxEarlyDebt {
+		return false
+	}
+	h.earlyDebt.Add(int64(requestCount) * earlyRequestCost)
+	return true
+}
 
-// TakeToken reports whether a read that awaits slots may hedge.
-func (h *Hedger) TakeToken(slots erasure.SlotSet) bool {
-	if h.usedTokens.Load() >= h.config.MaxWastedHedges*h.config.ReadsPerWastedHedge || h.estimateLatency(slots) >= h.config.MaxSiteLatency {
+// TakeToken reports whether a read that awaits sites with the given average latency may hedge.
+func (h *Hedger) TakeToken(latency time.Duration) bool {
+	if h.usedTokens.Load() >= h.config.MaxWastedHedges*h.config.ReadsPerWastedHedge || latency >= h.config.MaxSiteLatency {
 		h.deniedHedges.Inc()
 		return false
 	}

@@ -2,8 +2,7 @@ package flow
 
 import (
 	"testing"
-
-	"github.com/tristore/tristore/internal/erasure"
+	"time"
 )
 
 func TestHedgesThatLoseAreLimited(t *testing.T) {
@@ -11,8 +10,8 @@ func TestHedgesThatLoseAreLimited(t *testing.T) {
 	hedger := newTestPolicy().NewHedger()
 	hedgeCount := 0
 	for range readCount {
-		hedger.StartRead(erasure.SlotSetOf(0), 1, false)
-		if hedger.TakeToken(erasure.SlotSetOf(0)) {
+		hedger.StartRead(0, 1, false)
+		if hedger.TakeToken(0) {
 			hedgeCount++
 		}
 	}
@@ -26,8 +25,8 @@ func TestWideHedgesAddAtMostOneRequestPerTenReadsEvenIfTheyWin(t *testing.T) {
 	hedger := newTestPolicy().NewHedger()
 	requestCount := 0
 	for range readCount {
-		hedger.StartRead(erasure.SlotSetOf(0), 1, false)
-		if hedger.TakeToken(erasure.SlotSetOf(0)) {
+		hedger.StartRead(0, 1, false)
+		if hedger.TakeToken(0) {
 			hedger.ChargeWideHedge(requestsPerHedge)
 			hedger.ReturnToken()
 			requestCount += requestsPerHedge
@@ -35,5 +34,32 @@ func TestWideHedgesAddAtMostOneRequestPerTenReadsEvenIfTheyWin(t *testing.T) {
 	}
 	if requestCount < readCount/11 || requestCount > readCount/10+2*requestsPerHedge {
 		t.Fatalf("%d reads caused %d requests of hedges", readCount, requestCount)
+	}
+}
+
+func TestEarlyHedgesHaveAHardBudgetThatFallsWithTheHeadroom(t *testing.T) {
+	const readCount = 10_000
+	for headroom, expectedCount := range map[float64]int{1: readCount / 5, 0.5: readCount / 10, 0: 0} {
+		hedger := newTestPolicy().NewHedger()
+		requestCount := 0
+		for range readCount {
+			if hedger.EarnEarlyHedges(1, time.Millisecond, headroom) && hedger.TakeEarlyHedge(2) {
+				requestCount += 2
+			}
+		}
+		if requestCount < expectedCount || requestCount > expectedCount+maxEarlyRequestBurst {
+			t.Errorf("headroom %v: early hedges added %d requests, expected %d and a burst", headroom, requestCount, expectedCount)
+		}
+	}
+}
+
+func TestEarlyDelayDoublesAsTheBudgetIsUsed(t *testing.T) {
+	const latencyLimit = 40 * time.Millisecond
+	hedger := newTestPolicy().NewHedger()
+	for _, expected := range []time.Duration{latencyLimit, latencyLimit * 3 / 2, 2 * latencyLimit} {
+		if actual := hedger.ComputeEarlyDelay(latencyLimit, 0); actual != expected {
+			t.Errorf("early delay is %v, expected %v", actual, expected)
+		}
+		hedger.TakeEarlyHedge(maxEarlyRequestBurst / 2)
 	}
 }

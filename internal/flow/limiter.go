@@ -267,7 +267,7 @@ func (l *Limiter) detectOverloadLocked(now time.Time, delay time.Duration) bool 
 // grow, and refusals would only make them retry. The margin does not postpone the detection of twice the
 // capacity, which adds a Period of delay in a Period.
 func (l *Limiter) computeOnsetDelay() time.Duration {
-	return l.resource.TargetDelay + min(l.resource.TargetDelay, l.config.Period)
+	return l.resource.TargetDelay + l.resource.YieldDelay + min(l.resource.TargetDelay, l.config.Period)
 }
 
 func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {

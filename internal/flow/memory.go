@@ -36,40 +36,69 @@ type MemorySizes struct {
 // that has a queue, so requests cannot deadlock. It is safe for concurrent use.
 type Memory struct {
 	small, large, lookahead, slow *MemoryPool
-	slowBytes                     int64
-	slowTransferCount             atomic.Int64
+	// largeQuota limits large transfers to half of small.
+	largeQuota        *MemoryPool
+	slowBytes         int64
+	slowTransferCount atomic.Int64
 }
 
 // NewMemory returns a Memory without reservations.
 func NewMemory(sizes MemorySizes) *Memory {
 	return &Memory{
-		small:     NewMemoryPool(max(sizes.Small, MaxSmallReservation)),
-		large:     NewMemoryPool(sizes.Large),
-		lookahead: NewMemoryPool(max(sizes.Lookahead, 0)),
-		slow:      NewMemoryPool(sizes.Slow),
-		slowBytes: sizes.Slow,
+		small:      NewMemoryPool(max(sizes.Small, MaxSmallReservation)),
+		large:      NewMemoryPool(sizes.Large),
+		lookahead:  NewMemoryPool(max(sizes.Lookahead, 0)),
+		slow:       NewMemoryPool(sizes.Slow),
+		largeQuota: NewMemoryPool(max(sizes.Small/2, MaxSmallReservation)),
+		slowBytes:  sizes.Slow,
 	}
 }
 
 // Reserve is MemoryPool.Reserve on the pool for size.
 func (m *Memory) Reserve(ctx context.Context, size int, isNewRequest bool) (*Reservation, error) {
-	if size <= MaxSmallReservation {
+	if size <= MaxSmallReservation && !IsLargeTransfer(ctx) {
 		return m.small.Reserve(ctx, size, isNewRequest)
 	}
-	if reservation := m.lookahead.TryReserve(size); reservation != nil {
-		return reservation, nil
+	if size > MaxSmallReservation {
+		if reservation := m.lookahead.TryReserve(size); reservation != nil {
+			return reservation, nil
+		}
+		return m.large.Reserve(ctx, size, isNewRequest)
 	}
-	return m.large.Reserve(ctx, size, isNewRequest)
+	quota, err := m.largeQuota.Reserve(ctx, size, isNewRequest)
+	if err != nil {
+		return nil, err
+	}
+	reservation, err := m.small.Reserve(ctx, size, isNewRequest)
+	return attachQuota(reservation, quota), err
 }
 
 // TryReserve returns size bytes of the small or the lookahead pool, or nil.
-func (m *Memory) TryReserve(size int) *Reservation {
-	if size <= MaxSmallReservation {
-		if reservation := m.small.TryReserve(size); reservation != nil {
-			return reservation
+func (m *Memory) TryReserve(ctx context.Context, size int) *Reservation {
+	var reservation *Reservation
+	switch {
+	case size > MaxSmallReservation:
+	case !IsLargeTransfer(ctx):
+		reservation = m.small.TryReserve(size)
+	default:
+		if quota := m.largeQuota.TryReserve(size); quota != nil {
+			reservation = attachQuota(m.small.TryReserve(size), quota)
 		}
 	}
+	if reservation != nil {
+		return reservation
+	}
 	return m.lookahead.TryReserve(size)
+}
+
+// attachQuota returns reservation, which then owns quota. If reservation is nil, it releases quota.
+func attachQuota(reservation, quota *Reservation) *Reservation {
+	if reservation == nil {
+		quota.Release()
+		return nil
+	}
+	reservation.quota = quota
+	return reservation
 }
 
 // TryReserveLookahead returns size bytes of the lookahead pool, or nil.
@@ -126,8 +155,9 @@ func (p *MemoryPool) newReservation(size int) *Reservation {
 
 // Reservation is memory taken from a pool.
 type Reservation struct {
-	pool atomic.Pointer[MemoryPool] // Nil after Release.
-	size int
+	pool  atomic.Pointer[MemoryPool] // Nil after Release.
+	size  int
+	quota *Reservation // Of Memory.largeQuota, or nil.
 }
 
 // Release returns the memory. It is idempotent and safe for concurrent use, and ignores a nil Reservation.
@@ -137,6 +167,7 @@ func (r *Reservation) Release() {
 	}
 	if pool := r.pool.Swap(nil); pool != nil {
 		pool.bytes.Release(int64(r.size))
+		r.quota.Release()
 	}
 }
 
@@ -149,5 +180,6 @@ func (r *Reservation) tryMove(target *MemoryPool) bool {
 		return false
 	}
 	r.pool.Swap(target).bytes.Release(int64(r.size))
+	r.quota.Release()
 	return true
 }

@@ -5,41 +5,41 @@ import "time"
 // baseLatencyDrift is the number of stripes over which the base latency follows a lasting increase.
 const baseLatencyDrift = 1024
 
+// averagedStripeCount is the inverse of the weight of one stripe in the mean payload.
+const averagedStripeCount = 16
+
 // StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
 //
-// Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval that
-// grows with congestion, and further while uploads complete well within the latency objective. A stripe closes earlier once it holds enough of the uploads that are likely to
+// Every stripe costs a request and a sync on each drive, so small stripes are spaced by a fixed interval.
+// A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
-// await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
-// full or one of its uploads has no more to add. Beside a steady flow of small stripes, bulk records
-// that fill no stripe join those instead or, if those are congested, wait longer for each other.
+// await their response are not kept waiting for each other.
+//
+// A bulk stripe closes when it is full or one of its uploads has no more to add. While small stripes are about as
+// large as a bulk record, those records instead fill them. That saves stripes, and spreads a video over time.
 type StripeBatcher struct {
 	config StripeConfig
 	isBulk bool
 	width  int // Of the last stripe's group.
 
+	inFlightCount int
 	inFlightBytes int
 	closeTime     time.Time // Of the last stripe.
+	averageBytes  int       // Of the payload of a stripe.
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
-	deliveryRate                float64 // In payload bytes per second; zero before the first acknowledgment.
-
-	extension time.Duration // Of the interval.
-	// The uploads that have committed since closeTime, and those of them that exceeded TargetLatency.
-	commitCount, lateCommitCount int
 }
 
-// StripeQueue describes the records that wait for a stripe and do not fill it.
+// StripeQueue describes the records that wait for a stripe.
 type StripeQueue struct {
 	RecordCount      int
 	OldestAppendTime time.Time
-	ByteCount        int
+	// IsFull is set if they fill a stripe.
+	IsFull bool
 	// IsAwaited is set if they are bulk records, and one of their uploads has no more to add.
 	IsAwaited bool
-	// CanJoin is set if the oldest is a bulk record that the next small stripe would take.
-	CanJoin bool
-	// IsCongested is set if they are bulk records, and the small stream is congested.
-	IsCongested bool
+	// Small is the batcher of the small stream if they are bulk records, and should fill its stripes.
+	Small *StripeBatcher
 }
 
 // NewStripeBatcher returns the batcher of a small or a bulk stream.
@@ -53,115 +53,93 @@ func (b *StripeBatcher) InFlightBytes() int { return b.inFlightBytes }
 // BaseLatency returns the latency of a stripe on idle drives.
 func (b *StripeBatcher) BaseLatency() time.Duration { return b.baseLatency }
 
-// QueueDelay returns the time that recent stripes have spent in the queues of links and drives.
-func (b *StripeBatcher) QueueDelay() time.Duration { return b.averageLatency - b.baseLatency }
+// IsFast reports whether the drives are fast and the sites nearby.
+func (b *StripeBatcher) IsFast() bool { return b.baseLatency < b.config.MaxFastLatency }
 
-// ComputeWindow returns the InFlightBytes from which no stripe closes. The window of an overload moves the
-// queue from the links and drives, where reads would wait in it, to the gateway.
-func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64) int {
-	windowBytes := b.config.SmallWindowBytes
+// IsWindowFull reports whether no stripe may close. The window counts stripes, so that drives which are limited by
+// seeks get larger ones. It also counts bytes, which keeps a long queue in the gateway and out of the links and
+// drives, where reads would wait in it.
+func (b *StripeBatcher) IsWindowFull(isOverloaded bool, bytesPerSecond float64) bool {
+	maxStripes := b.config.MaxSmallStripes
 	if b.isBulk {
-		windowBytes = b.config.BulkWindowBytes
+		maxStripes = b.config.MaxBulkStripes
 	}
-	if !isOverloaded {
-		return windowBytes
+	minBytes := b.config.MinWindowBytes
+	if isOverloaded {
+		minBytes /= 2
 	}
-	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), b.config.MinWindowBytes), windowBytes)
-}
-
-// ComputeLinkWindow returns the payload that the stream has recently delivered in MaxLinkDelay, and at least
-// MinWindowBytes. Index requests and heartbeats share the link, and time out behind more.
-// It starts at twice MinWindowBytes.
-func (b *StripeBatcher) ComputeLinkWindow() int {
-	if b.deliveryRate == 0 {
-		return 2 * b.config.MinWindowBytes
-	}
-	return max(int(b.deliveryRate*b.config.MaxLinkDelay.Seconds()), b.config.MinWindowBytes)
-}
-
-// RecordDelivery reports that a stripe, and those that were in flight at its closing, took latency for payloadBytes.
-func (b *StripeBatcher) RecordDelivery(payloadBytes int, latency time.Duration) {
-	b.deliveryRate = float64(payloadBytes) / max(latency, time.Millisecond).Seconds()
+	return b.inFlightCount >= maxStripes || b.inFlightBytes >= max(int(bytesPerSecond*b.config.WindowDuration.Seconds()), minBytes)
 }
 
 // ComputeDelay returns how much longer the queued records wait for others.
 func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploadCount int) time.Duration {
 	config := &b.config
 	switch {
-	case b.isBulk && peakUploadCount < config.MinBulkSharingUploads:
-		return 0
-	case queue.CanJoin || queue.IsCongested:
-		return queue.OldestAppendTime.Add(config.MaxJoinDelay).Sub(now)
-	case queue.IsAwaited:
+	case queue.Small != nil:
+		interval := queue.Small.computeInterval()
+		waitTime := now.Sub(queue.OldestAppendTime)
+		delay := time.Duration(config.MaxFillIntervals)*interval - waitTime
+		if queue.IsFull {
+			delay = min(delay, time.Duration(config.BulkIntervals)*interval-min(waitTime, now.Sub(b.closeTime)))
+		}
+		return delay
+	case queue.IsFull, b.isBulk && (queue.IsAwaited || peakUploadCount < config.MinBulkSharingUploads):
 		return 0
 	case b.isBulk:
-		return queue.OldestAppendTime.Add(config.MaxBulkDelay).Sub(now)
+		return queue.OldestAppendTime.Add(config.MaxInterval).Sub(now)
 	case queue.RecordCount*(b.width+config.ReferenceWidth) >= peakUploadCount*b.width:
 		return 0
 	}
-	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
-	interval := min(baseInterval+b.QueueDelay(), config.MaxInterval)
-	if queue.ByteCount < config.MaxExtendedBytes {
-		interval += b.extension
+	return b.closeTime.Add(b.computeInterval()).Sub(now)
+}
+
+func (b *StripeBatcher) computeInterval() time.Duration {
+	return min(time.Duration(b.config.BaseLatencyFactor)*b.baseLatency, b.config.MaxInterval)
+}
+
+// FillLimit returns the payload up to which bulk records fill a small stripe. It is zero while small stripes
+// are queueing: bulk records then use their own stripes, which the link's scheduler holds back.
+func (b *StripeBatcher) FillLimit() int {
+	if b.averageLatency-b.baseLatency > b.config.MaxFillQueueDelay {
+		return 0
 	}
-	return b.closeTime.Add(interval).Sub(now)
+	return b.averageBytes * b.config.FillPercent / 100
+}
+
+// CanCarry reports whether an average small stripe leaves payloadBytes of its FillLimit.
+func (b *StripeBatcher) CanCarry(payloadBytes int) bool {
+	return b.averageBytes+payloadBytes <= b.FillLimit()
+}
+
+// ComputeBurstInterval returns the time between the bursts of a stripe whose oldest record has waited for waitTime.
+// Reads and commits pass between the bursts.
+func (b *StripeBatcher) ComputeBurstInterval(waitTime time.Duration) time.Duration {
+	if b.isBulk {
+		return 0 // Its units wait for the link's scheduler.
+	}
+	return min(waitTime, b.computeInterval()) / time.Duration(b.config.BurstsPerInterval)
 }
 
 // PrefersLatency reports whether storage nodes should spend processor time to save a fraction of a millisecond
 // on the next stripe. That is worthwhile only for a lone upload, with fast drives and nearby sites.
 func (b *StripeBatcher) PrefersLatency(peakUploadCount int) bool {
-	return !b.isBulk && peakUploadCount == 1 && b.baseLatency < b.config.MaxBlockingLatency
+	return !b.isBulk && peakUploadCount == 1 && b.IsFast()
 }
 
-// IsCongested reports whether recent stripes have spent MaxJoinQueueDelay in queues. Additional
-// stripes would then lengthen those queues.
-func (b *StripeBatcher) IsCongested(now time.Time) bool {
-	return now.Sub(b.closeTime) < b.config.MaxJoinDelay && b.QueueDelay() >= b.config.MaxJoinQueueDelay
-}
-
-// ComputeJoinLimit returns the bytes of bulk records that the next small stripe may take. It is zero if
-// no such stripe is expected, or if links or drives are too slow for small records to wait for more bytes.
-func (b *StripeBatcher) ComputeJoinLimit(now time.Time) int {
-	if now.Sub(b.closeTime) >= b.config.MaxJoinDelay || b.IsCongested(now) {
-		return 0
-	}
-	return b.config.MaxJoinedBytes
-}
-
-// RecordClose accounts for a new stripe on a group of width slots.
+// RecordClose accounts for a new stripe on a group of width slots. payloadBytes excludes the bulk records in a small stripe.
 func (b *StripeBatcher) RecordClose(now time.Time, width, payloadBytes int) {
-	b.updateExtension(now.Sub(b.closeTime))
 	b.width = width
+	b.inFlightCount++
 	b.inFlightBytes += payloadBytes
+	b.averageBytes += (payloadBytes - b.averageBytes) / averagedStripeCount
 	b.closeTime = now
 }
 
-// RecordCommit reports the time from the append of an upload's only record to the end of its commit.
-func (b *StripeBatcher) RecordCommit(latency time.Duration) {
-	b.commitCount++
-	if latency > b.config.TargetLatency {
-		b.lateCommitCount++
-	}
-}
-
-// updateExtension applies the commits of the last elapsed time. The extension is steady when LateFraction
-// of them are late, so it falls far faster than it grows: if all are late, one stripe removes it.
-func (b *StripeBatcher) updateExtension(elapsed time.Duration) {
-	if b.commitCount == 0 {
-		return
-	}
-	config := &b.config
-	lateFraction := float64(b.lateCommitCount) / float64(b.commitCount)
-	growth := float64(config.ExtensionPerSecond) * min(elapsed, config.TargetLatency).Seconds()
-	extension := b.extension + time.Duration(growth*(1-lateFraction/config.LateFraction))
-	limit := min(config.MaxExtension, time.Duration(config.ExtensionFactor)*(b.baseLatency-config.MinExtendedLatency))
-	b.extension = max(0, min(extension, limit))
-	b.commitCount = 0
-	b.lateCommitCount = 0
-}
-
 // RecordFinish accounts for a stripe that was acknowledged or aborted.
-func (b *StripeBatcher) RecordFinish(payloadBytes int) { b.inFlightBytes -= payloadBytes }
+func (b *StripeBatcher) RecordFinish(payloadBytes int) {
+	b.inFlightCount--
+	b.inFlightBytes -= payloadBytes
+}
 
 // RecordLatency reports the time from closing a stripe to its acknowledgment.
 func (b *StripeBatcher) RecordLatency(latency time.Duration) {

@@ -5,49 +5,63 @@ import (
 	"time"
 )
 
-// runStripes returns a small stream's batcher after 20 s of stripes and commits with the given latencies.
-func runStripes(stripeLatency, commitLatency time.Duration) *StripeBatcher {
+// runStripes returns a small stream's batcher after 20 s of stripes that take stripeLatency.
+func runStripes(stripeLatency time.Duration) *StripeBatcher {
 	batcher := newTestPolicy().NewStripeBatcher(false)
 	batcher.RecordLatency(25 * time.Millisecond)
 	now := time.Now()
 	for range 200 {
 		now = now.Add(100 * time.Millisecond)
 		batcher.RecordLatency(stripeLatency)
-		batcher.RecordCommit(commitLatency)
 		batcher.RecordClose(now, 36, 0)
 	}
 	return batcher
 }
 
-func TestStripeIntervalFollowsCommitLatencyAndStripeSize(t *testing.T) {
+func TestStripeIntervalDoesNotGrowWithTheQueueDelay(t *testing.T) {
 	const ms = time.Millisecond
-	for name, test := range map[string]struct {
-		stripeLatency, commitLatency time.Duration
-		byteCount                    int
-		expected                     time.Duration
-	}{
-		"early commits":                  {50 * ms, 150 * ms, 1 << 20, 140 * ms},
-		"early commits, large stripe":    {50 * ms, 150 * ms, 2 << 20, 80 * ms},
-		"late commits":                   {50 * ms, 220 * ms, 1 << 20, 80 * ms},
-		"late commits, congested drives": {200 * ms, 300 * ms, 1 << 20, 80 * ms},
-	} {
-		batcher := runStripes(test.stripeLatency, test.commitLatency)
-		queue := StripeQueue{RecordCount: 1, ByteCount: test.byteCount}
-		if actual := batcher.ComputeDelay(batcher.closeTime, queue, 100); actual != test.expected {
-			t.Errorf("%s: interval is %v, expected %v", name, actual, test.expected)
+	for stripeLatency, expected := range map[time.Duration]time.Duration{25 * ms: 45 * ms, 200 * ms: 45 * ms} {
+		batcher := runStripes(stripeLatency)
+		if actual := batcher.ComputeDelay(batcher.closeTime, StripeQueue{RecordCount: 1}, 100); actual != expected {
+			t.Errorf("stripe latency %v: interval is %v, expected %v", stripeLatency, actual, expected)
 		}
 	}
 }
 
-func TestAwaitedBulkRecordsWaitForOthersInCongestion(t *testing.T) {
-	small := runStripes(200*time.Millisecond, time.Second)
-	bulk := newTestPolicy().NewStripeBatcher(true)
-	maxDelay := bulk.config.MaxJoinDelay
-	for idleDuration, expected := range map[time.Duration]time.Duration{0: maxDelay, maxDelay: 0} {
-		now := small.closeTime.Add(idleDuration)
-		queue := StripeQueue{RecordCount: 1, OldestAppendTime: now, IsAwaited: true, IsCongested: small.IsCongested(now)}
-		if actual := bulk.ComputeDelay(now, queue, 100); actual != expected {
-			t.Errorf("%v after the last small stripe, the delay is %v, expected %v", idleDuration, actual, expected)
+func TestLargeRecordsDoNotFillSmallStripesThatAreQueueing(t *testing.T) {
+	for stripeLatency, expected := range map[time.Duration]bool{25 * time.Millisecond: true, 200 * time.Millisecond: false} {
+		batcher := runStripes(stripeLatency)
+		for range 100 {
+			batcher.RecordClose(time.Now(), 36, 2<<20)
+		}
+		if actual := batcher.CanCarry(1 << 20); actual != expected {
+			t.Errorf("stripe latency %v: CanCarry is %t, expected %t", stripeLatency, actual, expected)
+		}
+	}
+}
+
+func TestLargeRecordsWaitForSmallStripesThatCanCarryThem(t *testing.T) {
+	const ms = time.Millisecond
+	batcher, now := newTestPolicy().NewStripeBatcher(true), time.Now()
+	for _, test := range []struct {
+		isFull                         bool
+		waitTime, sinceClose, expected time.Duration
+	}{
+		{false, 0, time.Hour, 540 * ms}, {true, 0, time.Hour, 90 * ms}, {true, 200 * ms, 30 * ms, 60 * ms}, {true, 540 * ms, 0, 0},
+	} {
+		batcher.RecordClose(now.Add(-test.sinceClose), 36, 0)
+		queue := StripeQueue{RecordCount: 1, OldestAppendTime: now.Add(-test.waitTime), IsFull: test.isFull, IsAwaited: true, Small: runStripes(25 * ms)}
+		if actual := batcher.ComputeDelay(now, queue, 100); actual != test.expected {
+			t.Errorf("%+v: the records wait for %v", test, actual)
+		}
+	}
+}
+
+func TestBurstIntervalFollowsTheWaitUpToTheStripeInterval(t *testing.T) {
+	const ms = time.Millisecond
+	for waitTime, expected := range map[time.Duration]time.Duration{0: 0, 16 * ms: ms, time.Second: 45 * ms / 16} {
+		if actual := runStripes(25 * ms).ComputeBurstInterval(waitTime); actual != expected {
+			t.Errorf("wait of %v: burst interval is %v, expected %v", waitTime, actual, expected)
 		}
 	}
 }

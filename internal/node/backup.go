@@ -27,7 +27,7 @@ func (n *Node) newBackupServices() (err error) {
 	n.startRootKeyReloads()
 	common := backup.Config{
 		WriterConfig: archive.WriterConfig{
-			Dependencies:       extent.Dependencies{Source: n.Control, Table: n.Control, Drives: n.Drives, Logger: n.logger, Registerer: n.registry},
+			Dependencies:       extent.Dependencies{Source: n.Control, Table: n.Control, Drives: n.Drives, Peers: n.peers, Logger: n.logger, Registerer: n.registry},
 			WriterID:           n.writerID,
 			IsControlConnected: func() bool { return n.Control.HeartbeatError() == nil },
 		},

@@ -30,7 +30,6 @@ import (
 	"github.com/tristore/tristore/internal/control/schedule"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
@@ -41,6 +40,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/repair"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
 	"github.com/tristore/tristore/internal/trace"
@@ -63,7 +63,7 @@ type Node struct {
 	identity    *identity.Resolver
 	logger      *slog.Logger
 	registry    *prometheus.Registry
-	siteMonitor extent.SiteMonitor
+	peers       *peerhealth.View
 	flowPolicy  *flow.Policy
 	writerID    uint64
 	tlsConfig   *tls.Config    // of the S3 and admin listeners; nil for HTTP
@@ -182,10 +182,11 @@ func (n *Node) startClients() (err error) {
 		Drives: n.environment.Drives, Logger: n.logger,
 		CreationPermit: n.environment.CreationPermit, CreationPermitName: config.CreationPermitName,
 	})
+	n.peers = peerhealth.NewView(func(nodeID uint32) bool { return n.Transport.IsReachable(nodeID) })
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, SiteNames: n.cluster.SiteNames(), Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, BootClock: n.environment.ReadBootClock, Logger: n.logger, Registerer: n.registry,
-		IsSiteSilent: n.siteMonitor.IsSilent,
+		IsSiteSilent: n.peers.IsSiteSilent,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -215,7 +216,7 @@ func (n *Node) startClients() (err error) {
 	n.Index = index.NewClient(index.ClientConfig{
 		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
-		IsSiteSilent: n.siteMonitor.IsSilent, FindTimeEpoch: n.Control.FindTimeEpoch,
+		IsSiteSilent: n.peers.IsSiteSilent, FindTimeEpoch: n.Control.FindTimeEpoch,
 	})
 	n.addCloser(n.Index.Close)
 	return nil

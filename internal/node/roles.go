@@ -12,7 +12,6 @@ import (
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
-	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/seal"
@@ -44,7 +43,7 @@ const (
 	objectBufferDivisor = 4
 	recordCacheDivisor  = 16
 	blockCacheDivisor   = 8
-	pacedQueueDivisor   = 16 // The part of the object buffers that large records can occupy.
+	fillQueueDivisor    = 8 * objectBufferDivisor // Of the object buffers, less than large uploads may use.
 	memTableDivisor     = 32
 	maxMemTableBytes    = 256 << 20
 )
@@ -169,7 +168,6 @@ func (n *Node) startGateway() error {
 	}
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
-	dependencies.SiteMonitor = &n.siteMonitor
 	buckets := budgetedBuckets{n.Control, n.Control.Map, computeBucketBudget(int64(n.self.MemoryLimit))}
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: buckets, Index: n.Index, Registerer: n.registry,
@@ -195,15 +193,14 @@ func (n *Node) startGateway() error {
 
 func (n *Node) newFlowPolicy() *flow.Policy {
 	flowConfig := flow.DefaultConfig()
-	// Two more records are in flight when the paced queue is at its limit.
-	flowConfig.Pacing.MaxQueuedBytes = int(n.divideMemory(pacedQueueDivisor)) - 2*format.MaxRecordSize
+	flowConfig.Stripes.MaxFillQueueBytes = int(n.divideMemory(fillQueueDivisor))
 	return flow.NewPolicy(flowConfig, n.registry)
 }
 
 // buildExtentDependencies labels the metrics with origin, because a node has two readers and writers.
 func (n *Node) buildExtentDependencies(origin string) extent.Dependencies {
 	return extent.Dependencies{
-		Source: n.Control, Table: n.Control, Drives: n.Drives, Site: int(n.mapNode.Site), Logger: n.logger, Hook: n.environment.Hook,
+		Source: n.Control, Table: n.Control, Drives: n.Drives, Peers: n.peers, Site: int(n.mapNode.Site), Logger: n.logger, Hook: n.environment.Hook,
 		Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"origin": origin}, n.registry),
 	}
 }

@@ -59,6 +59,10 @@ type recordInFlight struct {
 }
 
 func (w *contentWriter) write(ctx context.Context, content Content) (storedContent, error) {
+	ctx = flow.WithTransferSize(ctx, content.Size)
+	if content.Size > smallRecordSize {
+		w.upload.MarkLarge()
+	}
 	w.transfer = w.store.uploadMemory.StartTransfer(func() { w.reclaimMemory(ctx) })
 	defer func() {
 		w.transfer.Close()
@@ -111,10 +115,6 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 	var size int64
 	for isLast := content.Size == 0; !isLast; {
 		spanSize := chooseRecordSize(content.Size, size)
-		if max(content.Size, size) > smallRecordSize {
-			w.store.config.Writer.PaceUpload(ctx, spanSize)
-			w.transfer.StartBuffer() // The delay does not make the client slow.
-		}
 		firstRecord := w.countRecords()
 		length, err := w.receiveSpan(ctx, content, spanSize)
 		size += int64(length)
@@ -219,7 +219,7 @@ func (w *contentWriter) growRecord(ctx context.Context, minCapacity, maxCapacity
 			memory = w.transfer.TryReserveSlow(capacity)
 		}
 	} else {
-		memory = w.store.uploadMemory.TryReserve(capacity)
+		memory = w.store.uploadMemory.TryReserve(ctx, capacity)
 		// The request may queue only after its buffer has left the pools that have a queue.
 		if memory == nil && w.transfer.TryKeep(w.open.memory) {
 			memory, err = w.reserveMemory(ctx, capacity)

@@ -69,8 +69,12 @@ const BulkRevocation = Release050
 
 // KeyRights adds administrators' keys without S3 access, and the rights to delete versions, to lock, and to bypass governance.
 const KeyRights = Release050
+
 // RecoveryPhases makes control reject a change of the header that is no transition of a metadata recovery.
 const RecoveryPhases = Release050
+
+// ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
+const ExtraMirroredParity = Release050
 
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }

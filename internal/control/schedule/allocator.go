@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,18 +31,29 @@ const (
 	fillWeight         = 100 // the term is limited to -0.5 to 0.5, so that empty drives do not attract every writer
 	sizeWeight         = 0.5
 	repackFillWeight   = 10
+	// The mean load of a group's nodes varies far less than that of its drives. The term is also limited to -0.5 to 0.5.
+	nodeLoadWeight = 50
 )
 
 // minRecoveryExtentBytes keeps the writers of a cluster without space from allocating extents that stay empty.
 const minRecoveryExtentBytes = 4 * drive.BlockSize
 
+// nodeLoad is shared by the drives of a node, because they share its link and its processors.
+type nodeLoad struct{ openExtentCount, driveCount int }
+
 type driveLoad struct {
+	node                   *nodeLoad
 	openExtentCount        int
 	fill                   float64
 	slow                   bool
 	spareBytes             float64 // Available beyond the headroom and the reservations.
 	writableBytes          float64 // What the drive accepts from compaction, beyond the reservations.
 	acceptsRecoveryExtents bool
+}
+
+func (l *driveLoad) addOpenExtents(count int) {
+	l.openExtentCount += count
+	l.node.openExtentCount += count
 }
 
 type writableGroup struct {
@@ -92,6 +104,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			}
 		}
 	}
+	nodeLoads := map[uint32]*nodeLoad{}
 	unavailableSites := o.Map.FindUnavailableSites()
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
@@ -102,7 +115,13 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 				loads[driveID] = &driveLoad{}
 			}
 			load := loads[driveID]
-			load.openExtentCount += openExtentCount
+			if load.node == nil {
+				nodeID := o.Map.Drives[driveID].GetNodeId()
+				load.node = cmp.Or(nodeLoads[nodeID], &nodeLoad{})
+				load.node.driveCount++
+				nodeLoads[nodeID] = load.node
+			}
+			load.addOpenExtents(openExtentCount)
 			allocator.openSlotCount += openExtentCount
 			candidate.drives = append(candidate.drives, load)
 			candidate.fill += load.fill / float64(len(group.DriveIds))
@@ -199,7 +218,7 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 			break
 		}
 		for _, load := range group.drives {
-			load.openExtentCount++
+			load.addOpenExtents(1)
 		}
 		a.openSlotCount += len(group.drives)
 		group.openExtentCount++
@@ -260,14 +279,17 @@ func (a *Allocator) computeCost(group *writableGroup, request *controlpb.Allocat
 		return math.Log1p(group.slotBytes+float64(group.openExtentCount)*group.computeSlotBytes(a.extentMaxBytes)) + repackFillWeight*group.fill + impairedSlotWeight*float64(group.impairedSlots)
 	}
 	openSlotCount := 0
+	var nodeSlotCount float64 // As if the open extents of each node were spread evenly over its drives.
 	for _, load := range group.drives {
 		openSlotCount += load.openExtentCount
+		nodeSlotCount += float64(load.node.openExtentCount) / float64(load.node.driveCount)
 	}
 	meanLoad := float64(a.openSlotCount) / float64(a.driveCount)
 	load := (1 + float64(openSlotCount)/float64(len(group.drives))) / (1 + meanLoad)
+	nodeExcess := (nodeSlotCount/float64(len(group.drives)) - meanLoad) / (1 + meanLoad)
 	size := group.slotBytes / (1 + group.slotBytes + a.meanSlotBytes)
 	fill := min(max(fillWeight*(group.fill-a.meanFill), -0.5), 0.5)
-	return load + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
+	return load + math.Tanh(2*nodeLoadWeight*nodeExcess)/2 + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
 }
 
 // computeSlotBytes returns what an extent of objectBytes adds to each slot.

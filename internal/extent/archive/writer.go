@@ -29,6 +29,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
 const (
@@ -65,7 +66,6 @@ type Writer struct {
 
 	config WriterConfig
 	kind   cluster.ExtentKind
-	health *extent.DriveHealth
 	// current is nil without an extent that takes appends. The retired extents wait for their seals.
 	current         *openExtent
 	retired         []*openExtent
@@ -102,7 +102,7 @@ type fragment struct {
 // NewWriter returns a Writer of extents of kind.
 func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
 	config.Dependencies = config.ApplyDefaults()
-	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Dependencies)}
+	return &Writer{config: config, kind: kind}
 }
 
 // SetOldestDataTime declares that the following messages can hold objects that were deleted since the cluster time
@@ -179,14 +179,13 @@ func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
 // selectGeometry returns the preferred geometry that group can take now without the slots in silent, or zero, and its
 // unavailable slots. With usesReserve, a drive counts as full only after it has refused an append.
 func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group, usesReserve bool, silent erasure.SlotSet) (erasure.Geometry, erasure.SlotSet) {
-	width := len(group.DriveIds)
-	unavailable, full := w.health.AssessGroup(clusterMap, group.DriveIds)
+	health := w.config.Peers.AssessGroup(peerhealth.BackgroundAppend, clusterMap, group.DriveIds)
 	if usesReserve {
-		unavailable, full = w.health.AssessSlots(clusterMap, group.DriveIds, erasure.AllSlots(width))
+		health.Full = health.Full.Intersect(health.Unavailable)
 	}
-	unavailable = unavailable.Union(silent)
-	geometry, _ := extent.SelectGeometryForSlots(clusterMap, width, unavailable, full)
-	return geometry, unavailable
+	health.Unavailable = health.Unavailable.Union(silent)
+	geometry, _ := extent.SelectGeometry(clusterMap, len(group.DriveIds), health)
+	return geometry, health.Unavailable
 }
 
 // listUnwritableGroups returns the groups of clusterMap that can take no new extent.
@@ -242,7 +241,7 @@ func (w *Writer) startExtent(row *clusterpb.Extent, usesReserve bool, silent era
 	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group, usesReserve, silent)
 	e.missing = e.geometry.Slots().Intersect(e.unavailable)
 	e.appender = extent.Appender{
-		Drives: w.config.Drives, Health: w.health, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
+		Drives: w.config.Drives, Peers: w.config.Peers, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
 		Geometry: e.geometry, Shards: extent.LocateShards(clusterMap, e.row.Id), GroupGeneration: e.row.GroupGeneration,
 		Class: drive.ClassClient,
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,10 +14,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
 // Config configures a Reader.
@@ -34,18 +33,16 @@ type Config struct {
 
 // Reader reads and verifies records. It is safe for concurrent use.
 type Reader struct {
-	config  Config
-	class   drive.Class
-	health  *extent.DriveHealth
-	hedger  *flow.Hedger
-	limiter *flow.Limiter
-	cache   *recordCache
-	damage  *damageReporter
-	metrics readerMetrics
+	config    Config
+	class     drive.Class
+	operation peerhealth.Operation
+	hedger    *flow.Hedger
+	limiter   *flow.Limiter
+	cache     *recordCache
+	damage    *damageReporter
+	metrics   readerMetrics
 	// recoveryMemory is taken by readAllSlots.
 	recoveryMemory *semaphore.Weighted
-	// fastestRemoteRead is of the drives in other sites, in nanoseconds; zero before the first.
-	fastestRemoteRead atomic.Int64
 
 	ctx    context.Context // Of background work.
 	cancel context.CancelFunc
@@ -54,10 +51,13 @@ type Reader struct {
 // New returns a Reader.
 func New(config Config) *Reader {
 	config.Dependencies = config.ApplyDefaults()
-	r := &Reader{config: config, health: extent.NewDriveHealth(config.Dependencies), cache: newRecordCache(config.CacheBytes)}
+	r := &Reader{config: config, cache: newRecordCache(config.CacheBytes)}
 	r.hedger = config.Flow.NewHedger()
 	r.limiter = config.Flow.NewLimiter(config.Flow.Reads)
 	r.class = cmp.Or(config.Class, extent.SelectClass(config.Background))
+	if config.Background {
+		r.operation = peerhealth.BackgroundRead
+	}
 	r.metrics = newReaderMetrics(config.Registerer, r.class)
 	r.recoveryMemory = semaphore.NewWeighted(maxRecoveryBytes)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -84,15 +84,8 @@ func (r *Reader) IsOverloaded() bool { return r.limiter.IsOverloaded(time.Now())
 func (r *Reader) Close() { r.cancel() }
 
 // FastestRemoteRead returns the shortest time in which a drive of another site has answered, or zero.
-// Unlike a mean, it shows the distance between the sites under any load.
-func (r *Reader) FastestRemoteRead() time.Duration { return time.Duration(r.fastestRemoteRead.Load()) }
-
-func (r *Reader) recordLatency(slot int, latency time.Duration) {
-	r.hedger.RecordLatency(slot, latency)
-	// A lost update is repeated by a later read.
-	if fastest := r.FastestRemoteRead(); erasure.SlotSite(slot) != r.config.Site && (fastest == 0 || latency < fastest) {
-		r.fastestRemoteRead.Store(max(1, int64(latency)))
-	}
+func (r *Reader) FastestRemoteRead() time.Duration {
+	return r.config.Peers.FindFastestRemoteRead(r.config.Site)
 }
 
 // Data is a verified byte range of a record. Bytes is read-only, and valid until Release.

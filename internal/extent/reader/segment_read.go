@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -31,9 +32,6 @@ const (
 // A hedge that cannot use local parity asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
 // the slowest of k drives, which is rarely faster than the late one.
 const sourcesPerSpareSource = 5
-
-// healthCheckInterval is how soon a waiting read notices that a site has become silent, whatever its hedge delay.
-const healthCheckInterval = 50 * time.Millisecond
 
 // fetch is one read request to a drive.
 type fetch struct {
@@ -66,6 +64,8 @@ type segmentRead struct {
 	decoded    []*buffer.Buffer
 	isDegraded bool // A segment was requested from other slots than its own.
 
+	// isWideHedgePaid means that the budget of early hedges covers the requests of k sources.
+	isWideHedgePaid      bool
 	hasCancelledResponse bool
 }
 
@@ -93,12 +93,14 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		responses: responseQueue{ready: make(chan struct{}, 1)},
 	}
+	replaced := read.substituteMirrors()
 	err := read.run(ctx, isRefusable)
 	read.cancelFetches()
 	if err != nil {
 		read.release()
 		return nil, err
 	}
+	read.shareMirrorWindows(replaced)
 	for _, finished := range read.fetches {
 		isAwaitingRebuild := read.rebuilding.Contains(finished.Slot) && finished.isFinished && errors.Is(finished.err, drive.ErrAbsent)
 		if finished.isFinished && finished.err != nil && !isAwaitingRebuild {
@@ -115,9 +117,9 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 	for _, needed := range s.unresolved {
 		slots, blockCount = slots.With(needed.Slot), blockCount+needed.Blocks.Count()
 	}
-	avoided, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, slots)
+	avoided := s.assessSlots(slots).Unavailable
 	for slot := range slots.Intersect(s.rebuilding).All() {
-		if unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, s.geometry.LocalSources(slot)); unavailable.IsEmpty() {
+		if unavailable := s.assessSlots(s.geometry.LocalSources(slot)).Unavailable; unavailable.IsEmpty() {
 			avoided = avoided.With(slot)
 		}
 	}
@@ -125,8 +127,6 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 	for _, needed := range s.unresolved {
 		if !avoided.Contains(needed.Slot) {
 			s.startFetch(s.includeSourceBlocks(needed, avoided))
-		} else {
-			slots = slots.Union(s.geometry.LocalSources(needed.Slot))
 		}
 	}
 	// The hedge delay begins after the first fetches have waited for the link.
@@ -134,12 +134,9 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 		return err
 	}
 
-	delay := r.hedger.StartRead(slots, blockCount, r.config.Background)
-	timer := time.NewTimer(min(delay, 2*healthCheckInterval))
+	hedges := s.startHedgeSchedule(slots, blockCount, flow.IsLargeTransfer(ctx))
+	timer := time.NewTimer(hedges.computeTimeout())
 	defer timer.Stop()
-	startTime, hasHedgeToken := time.Now(), false
-	hedgeTime := startTime.Add(delay)
-	timeoutCount := 0
 	for {
 		s.receiveResponses()
 		if s.hasCancelledResponse {
@@ -152,7 +149,7 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 			if len(s.decoded) > 0 {
 				r.metrics.degradedReads.Inc()
 			}
-			if hasHedgeToken && len(s.decoded) > 0 {
+			if hedges.hasToken && len(s.decoded) > 0 {
 				r.hedger.ReturnToken()
 			}
 			return nil
@@ -165,36 +162,23 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 		select {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
-			if waitTime := time.Since(startTime); isRefusable && waitTime >= maxOverloadQueueTime && r.limiter.OverloadEndTime().After(startTime) {
+			if waitTime := time.Since(hedges.startTime); isRefusable && waitTime >= maxOverloadQueueTime && r.limiter.OverloadEndTime().After(hedges.startTime) {
 				if waitTime >= maxOverloadWaitTime {
 					return flow.ErrReadsOverloaded
 				}
 				s.cancelFetches()
 			}
-			outstanding := s.findOutstandingSlots()
-			if remaining := time.Until(hedgeTime); remaining > 0 {
-				unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding)
-				s.hedgeSlots(unavailable)
-				timer.Reset(min(remaining, healthCheckInterval))
-				continue
-			}
-			timeoutCount++
-			if timeoutCount > 1 || !s.needsWideHedge(outstanding) {
-				hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
-			}
-			isOutlier := r.hedger.IsOutlier(time.Since(startTime)) && !r.IsOverloaded()
-			if !hasHedgeToken && !r.config.Background && !isOutlier {
-				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
-			}
-			s.hedgeSlots(outstanding)
-			// The new sources may be in more distant sites than the late ones.
-			delay = min(max(2*delay, r.hedger.ComputeDelay(s.geometry.Slots(), blockCount, r.config.Background)), r.config.Flow.Hedging.MaxDelay)
-			hedgeTime = time.Now().Add(delay)
-			timer.Reset(min(delay, healthCheckInterval))
+			s.receiveResponses()
+			hedges.handleTimeout()
+			timer.Reset(hedges.computeTimeout())
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
 		}
 	}
+}
+
+func (s *segmentRead) assessSlots(slots erasure.SlotSet) peerhealth.Assessment {
+	return s.reader.config.Peers.AssessSlots(s.reader.operation, s.clusterMap, s.driveIDs, slots)
 }
 
 // includeSourceBlocks extends needed by the overlapping blocks that its slot contributes to the decoding of
@@ -218,28 +202,6 @@ func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
 		}
 	}
 	return slots
-}
-
-// needsWideHedge reports whether only k slots can replace one of slots, as in a site outage. Such a
-// hedge waits for the second timeout, as it does if the triple is asked first.
-func (s *segmentRead) needsWideHedge(slots erasure.SlotSet) bool {
-	var sources erasure.SlotSet
-	for slot := range slots.All() {
-		sources = sources.Union(s.geometry.LocalSources(slot))
-	}
-	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, sources)
-	return !sources.Intersect(unavailable.Union(s.rebuilding)).IsEmpty()
-}
-
-// hedgeSlots stops relying on the outstanding fetches of slots.
-func (s *segmentRead) hedgeSlots(slots erasure.SlotSet) {
-	if !slices.ContainsFunc(s.fetches, func(candidate *fetch) bool { return !candidate.isLate && slots.Contains(candidate.Slot) }) {
-		return
-	}
-	s.reader.metrics.hedgedReads.Inc()
-	for _, candidate := range s.fetches {
-		candidate.isLate = candidate.isLate || slots.Contains(candidate.Slot)
-	}
 }
 
 // countSpareSources returns the number of slots beyond k from which a decoding requests its blocks.
@@ -344,7 +306,7 @@ func (s *segmentRead) requestLocalSources(needed format.Segment, expected, late 
 	if lacking.IsEmpty() {
 		return true
 	}
-	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, lacking)
+	unavailable := s.assessSlots(lacking).Unavailable
 	if s.rebuilding.Contains(needed.Slot) {
 		unavailable = unavailable.Union(s.rebuilding)
 	}
@@ -364,7 +326,7 @@ func (s *segmentRead) requestGlobalSources(columns format.BlockRange) error {
 	if s.geometry.Surplus(expected) < spareCount {
 		candidates := s.sortCandidates(s.geometry.Slots().Subtract(expected.Union(late).Union(s.failed)))
 		sources := s.geometry.SelectSources(expected, slices.Values(candidates), spareCount)
-		if spareCount > 0 && (s.geometry.Width() > erasure.MaxIngestWidth || s.needsWideHedge(s.findOutstandingSlots())) {
+		if spareCount > 0 && !s.isWideHedgePaid && (s.geometry.Width() > erasure.MaxIngestWidth || s.needsWideHedge(s.findOutstandingSlots())) {
 			s.reader.hedger.ChargeWideHedge(sources.Count())
 		}
 		for slot := range sources.All() {
@@ -378,12 +340,16 @@ func (s *segmentRead) requestGlobalSources(columns format.BlockRange) error {
 }
 
 // sortCandidates orders the possible sources: first available ones in this node's site, then other
-// available ones, rebuilding ones, and the rest. Equals are chosen at random, which spreads the load of an outage.
+// available ones, slow ones, rebuilding ones, and the rest.
+// Equals are chosen at random, which spreads the load of an outage.
 func (s *segmentRead) sortCandidates(candidates erasure.SlotSet) []int {
-	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, candidates)
+	health := s.assessSlots(candidates)
+	unavailable := health.Unavailable
 	available, site := candidates.Subtract(unavailable.Union(s.rebuilding)), s.reader.config.Site
+	slow := available.Intersect(health.Slow)
+	available = available.Subtract(slow)
 	var sorted []int
-	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), candidates.Intersect(s.rebuilding).Subtract(unavailable), unavailable} {
+	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), slow, candidates.Intersect(s.rebuilding).Subtract(unavailable), unavailable} {
 		slots := slices.Collect(tier.All())
 		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
 		sorted = append(sorted, slots...)
@@ -418,13 +384,10 @@ func (s *segmentRead) startFetch(requested format.Segment) {
 	r.metrics.shardReads.Inc()
 	r.metrics.shardReadBytes.Add(float64(requested.Blocks.Count() * drive.BlockSize))
 	// The request outlives the read, so that a stalled drive is noticed.
-	startTime := r.health.StartRequest(shard.DriveID)
+	request := r.config.Peers.StartRequest(r.operation, shard)
 	started.readID = drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
 		started.result, started.err = result, err
-		r.health.FinishRequest(shard.DriveID, startTime, err)
-		if err == nil {
-			r.recordLatency(requested.Slot, time.Since(startTime))
-		}
+		r.config.Peers.FinishRequest(request, err)
 		s.responses.add(started)
 	})
 }

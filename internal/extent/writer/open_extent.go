@@ -68,6 +68,7 @@ func newOpenExtent(stream *stream, spare allocation, geometry erasure.Geometry) 
 		stragglers:         map[*stripe]struct{}{},
 		stragglersFinished: make(chan struct{}, 1),
 	}
+	stream.writer.metrics.openedExtents.Inc()
 	clusterMap := stream.writer.config.Source.Map()
 	for slot, driveID := range spare.driveIDs {
 		extent.shards = append(extent.shards, drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: spare.row.Id, Slot: slot})
@@ -83,9 +84,9 @@ func (e *openExtent) hasReachedLimit(clusterMap *cluster.Map, factor int64) bool
 
 // selectTargetsLocked returns the slots to which the next stripe would be sent, and whether they suffice.
 func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotSet, bool) {
-	unavailable, full := e.writer.health.AssessGroup(clusterMap, e.driveIDs)
-	targets := e.geometry.Slots().Subtract(unavailable.Union(e.missing))
-	return targets, extent.HasSpace(e.geometry, full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
+	health := e.writer.config.assessGroup(clusterMap, e.driveIDs)
+	targets := e.geometry.Slots().Subtract(health.Unavailable.Union(e.missing))
+	return targets, extent.HasSpace(e.geometry, health.Full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
 }
 
 // findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability,
@@ -106,7 +107,8 @@ func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.Sl
 // until it needs another check.
 func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	w := e.writer
-	unavailable, full := w.health.AssessGroup(clusterMap, e.driveIDs)
+	health := w.config.assessGroup(clusterMap, e.driveIDs)
+	unavailable := health.Unavailable
 	if len(e.inFlight) > 0 {
 		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
 		first := e.inFlight[0]
@@ -115,11 +117,12 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 			return 0
 		}
 	}
-	penalty := extent.ComputePenalty(e.geometry, unavailable.Union(e.missing))
+	health.Unavailable = unavailable.Union(e.missing)
+	penalty := extent.ComputePenalty(e.geometry, health)
 	e.detectSiteReturnLocked(clusterMap)
 	switch {
 	case e.isRetired:
-	case !extent.HasSpace(e.geometry, full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
+	case !extent.HasSpace(e.geometry, health.Full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
 		e.retireLocked()
 	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty):
 		e.retireLocked()
@@ -169,9 +172,7 @@ func (e *openExtent) abortLocked() {
 		stripe.finishLocked(stripeAborted)
 	}
 	e.inFlight = nil
-	for _, stream := range e.writer.listStreams() {
-		stream.requeueLocked(records)
-	}
+	e.stream.requeueLocked(records)
 	e.retireLocked()
 }
 

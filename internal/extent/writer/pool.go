@@ -3,6 +3,7 @@ package writer
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +18,12 @@ import (
 const (
 	// spareExtentCount lets both streams change extent twice while control is unavailable.
 	spareExtentCount = 4
-	// preferredGroupCount groups receive a Writer's extents in turn: few connections, but an alternative.
-	// Control moves the Writer to other groups as these fill.
-	preferredGroupCount = 2
 	// replacementEpochCount is how many epochs an old spare waits for its replacement.
 	replacementEpochCount = 2
+	// A Writer uses two groups, which need few connections. Small stripes, which have most of the bytes, stay in the
+	// primary one. The alternative has one spare, for bulk stripes or a failover. The open extents by which control
+	// balances the nodes are thus proportional to the load. Control moves the Writer to other groups as these fill.
+	primaryGroup, alternativeGroup, preferredGroupCount = 0, 1, 2
 
 	allocationRetryInterval = 250 * time.Millisecond
 	// groupSearchInterval limits how often the whole map is searched for a healthier group. While a spare is
@@ -58,7 +60,6 @@ func (a allocation) isReplacementOverdue(clusterMap *cluster.Map, refreshAge tim
 // extentPool keeps allocated, unwritten extents, so that no write waits for control.
 type extentPool struct {
 	config    Config
-	health    *extent.DriveHealth
 	onChange  func()           // Called without the mutex when take may give another answer.
 	onDiscard func(allocation) // Seals an extent that will not be used.
 	wakeup    chan struct{}
@@ -71,9 +72,10 @@ type extentPool struct {
 	isFull          bool // The last search found no group with space.
 	transition      siteTransition
 
+	preferredGroups [preferredGroupCount][]uint32 // Written only by run.
+
 	// Used only by run.
-	preferredGroups [preferredGroupCount][]uint32
-	allocationCount int
+	nextGroupIndex  int // In preferredGroups.
 	searchTime      time.Time
 	searchedPenalty int // Of the best spare at searchTime.
 }
@@ -85,7 +87,7 @@ func (p *extentPool) findBestLocked(clusterMap *cluster.Map) (index int, geometr
 		if penalty == 0 || spare.isObsolete(clusterMap) {
 			continue
 		}
-		if candidateGeometry, candidatePenalty := p.health.SelectGeometry(clusterMap, spare.driveIDs); candidatePenalty < penalty {
+		if candidateGeometry, candidatePenalty := p.config.selectGeometry(clusterMap, spare.driveIDs); candidatePenalty < penalty {
 			index, geometry, penalty = candidate, candidateGeometry, candidatePenalty
 		}
 	}
@@ -114,13 +116,26 @@ func (p *extentPool) hasSpare(clusterMap *cluster.Map, limit int) bool {
 	return ok
 }
 
-// take removes the best writable spare.
-func (p *extentPool) take(clusterMap *cluster.Map) (allocation, erasure.Geometry, bool) {
+func (p *extentPool) isAlternative(spare allocation) bool {
+	return slices.Contains(p.preferredGroups[alternativeGroup], spare.groupID())
+}
+
+// take removes the best writable spare. Among equals, it prefers those of the stream's own group.
+func (p *extentPool) take(clusterMap *cluster.Map, isBulk bool) (allocation, erasure.Geometry, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index, geometry, ok := p.offerLocked(clusterMap, extent.UnwritablePenalty)
 	if !ok {
 		return allocation{}, 0, false
+	}
+	_, bestPenalty := p.config.selectGeometry(clusterMap, p.spares[index].driveIDs)
+	for candidate, spare := range slices.Backward(p.spares) {
+		if p.isAlternative(spare) != isBulk || spare.isObsolete(clusterMap) {
+			continue
+		}
+		if candidateGeometry, penalty := p.config.selectGeometry(clusterMap, spare.driveIDs); penalty <= bestPenalty && penalty < extent.UnwritablePenalty {
+			index, geometry = candidate, candidateGeometry
+		}
 	}
 	taken := p.spares[index]
 	p.spares = slices.Delete(p.spares, index, index+1)
@@ -198,11 +213,11 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	for _, spare := range p.spares {
 		if !spare.isObsolete(clusterMap) && time.Since(spare.allocationTime) < refreshAge {
 			useful = append(useful, spare)
-			_, penalty := p.health.SelectGeometry(clusterMap, spare.driveIDs)
+			_, penalty := p.config.selectGeometry(clusterMap, spare.driveIDs)
 			bestPenalty = min(bestPenalty, penalty)
 		}
 	}
-	p.transition.observeSpares(clusterMap, p.health, useful)
+	p.transition.observeSpares(clusterMap, &p.config, useful)
 	p.mutex.Unlock()
 
 	// Old spares stay until their replacements exist, so that writes continue while control is down.
@@ -224,6 +239,10 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 		return nil, delay
 	}
 	p.searchedPenalty = bestPenalty
+	p.nextGroupIndex = primaryGroup
+	if len(useful) >= spareExtentCount-1 && !slices.ContainsFunc(useful, p.isAlternative) {
+		p.nextGroupIndex = alternativeGroup
+	}
 	request, penalty := p.chooseGroups(clusterMap)
 	p.setFull(penalty == extent.NoSpacePenalty)
 	if penalty == extent.NoSpacePenalty {
@@ -243,10 +262,10 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 		if group == nil || !cluster.AcceptsExtents(group) || cluster.IsWideGroup(group) {
 			return extent.UnwritablePenalty
 		}
-		_, penalty := p.health.SelectGeometry(clusterMap, group.DriveIds)
+		_, penalty := p.config.selectGeometry(clusterMap, group.DriveIds)
 		return penalty
 	}
-	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
+	preferred := p.preferredGroups[p.nextGroupIndex]
 	if len(preferred) > 0 {
 		if penalty := rateGroup(clusterMap.Groups[preferred[0]]); p.isAcceptablePenalty(clusterMap, penalty) {
 			request.PreferredGroups = preferred
@@ -256,11 +275,12 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 
 	p.searchTime = time.Now()
 	penalties := make(map[uint32]int, len(clusterMap.Groups))
-	bestPenalty, isAnyFull := extent.UnwritablePenalty, false
+	isAnyFull := false
 	for id, group := range clusterMap.Groups {
 		penalties[id] = rateGroup(group)
-		bestPenalty, isAnyFull = min(bestPenalty, penalties[id]), isAnyFull || penalties[id] == extent.NoSpacePenalty
+		isAnyFull = isAnyFull || penalties[id] == extent.NoSpacePenalty
 	}
+	bestPenalty := extent.FindAcceptablePenalty(slices.Collect(maps.Values(penalties)))
 	if bestPenalty == extent.UnwritablePenalty && isAnyFull {
 		return request, extent.NoSpacePenalty
 	}
@@ -269,7 +289,7 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 			request.AvoidedGroups = append(request.AvoidedGroups, id)
 		}
 	}
-	if len(preferred) > 0 && bestPenalty > 0 && penalties[preferred[0]] == bestPenalty {
+	if len(preferred) > 0 && bestPenalty > 0 && clusterMap.Groups[preferred[0]] != nil && penalties[preferred[0]] <= bestPenalty {
 		request.PreferredGroups = preferred
 	} else if len(penalties)-len(request.AvoidedGroups) > preferredGroupCount {
 		request.AvoidedGroups = append(request.AvoidedGroups, slices.Concat(p.preferredGroups[:]...)...)
@@ -302,8 +322,7 @@ func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, requ
 		// If the group has changed since the allocation, these are the wrong drives, but the spare is obsolete.
 		spare := allocation{row, clusterMap.Groups[cluster.ExtentGroupID(row.Id)].GetDriveIds(), time.Now()}
 		p.spares = append(p.spares, spare)
-		p.preferredGroups[p.allocationCount%preferredGroupCount] = []uint32{spare.groupID()}
-		p.allocationCount++
+		p.preferredGroups[p.nextGroupIndex] = []uint32{spare.groupID()}
 		p.connectToDrives(clusterMap, spare)
 		if spare.isObsolete(clusterMap) {
 			err = errors.New("allocated extent is already obsolete")

@@ -30,13 +30,13 @@ type siteTransition struct {
 }
 
 // observeSpares takes the worst spare, because the nodes of the others may not have been contacted since they failed.
-func (t *siteTransition) observeSpares(clusterMap *cluster.Map, health *extent.DriveHealth, spares []allocation) {
+func (t *siteTransition) observeSpares(clusterMap *cluster.Map, config *Config, spares []allocation) {
 	unavailableSlotCount := 0
 	lacksSite := false
 	for _, spare := range spares {
-		unavailable, _ := health.AssessGroup(clusterMap, spare.driveIDs)
+		unavailable := config.assessGroup(clusterMap, spare.driveIDs).Unavailable
 		unavailableSlotCount = max(unavailableSlotCount, unavailable.Count())
-		_, penalty := health.SelectGeometry(clusterMap, spare.driveIDs)
+		_, penalty := config.selectGeometry(clusterMap, spare.driveIDs)
 		lacksSite = lacksSite || penalty >= extent.TwoSitePenalty
 	}
 	unavailableSites := clusterMap.FindUnavailableSites()

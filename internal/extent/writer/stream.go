@@ -13,20 +13,24 @@ import (
 
 // stream is a queue of records and the extent that receives them. writer.mutex guards it.
 type stream struct {
-	writer         *Writer
-	isBulk         bool
-	batcher        *flow.StripeBatcher
-	limiter        *flow.Limiter
-	queue          []*PendingRecord
-	queuedBytes    int
-	extent         *openExtent   // Nil until the next stripe needs one.
-	progressTime   time.Time     // Of the last acknowledgment.
-	lastQueueDelay time.Duration // Of the last acknowledged stripe.
-	timer          *time.Timer
-	timerExpiry    time.Time // Zero unless the timer is running.
+	writer       *Writer
+	isBulk       bool
+	batcher      *flow.StripeBatcher
+	limiter      *flow.Limiter
+	queue        []*PendingRecord
+	queuedBytes  int
+	extent       *openExtent // Nil until the next stripe needs one.
+	progressTime time.Time   // Of the last acknowledgment.
+	timer        *time.Timer
+	timerExpiry  time.Time // Zero unless the timer is running.
 }
 
 func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.batcher.InFlightBytes() == 0 }
+
+// isActive reports whether the stream has records, or has recently had some.
+func (s *stream) isActive(now time.Time) bool {
+	return !s.isIdle() || now.Sub(s.progressTime) <= s.writer.config.Flow.Admission.RateWindow
+}
 
 func (s *stream) enqueueLocked(pending *PendingRecord) {
 	s.recordAppendLocked(pending.appendTime)
@@ -36,19 +40,22 @@ func (s *stream) enqueueLocked(pending *PendingRecord) {
 	s.dispatchLocked()
 }
 
-// requeueLocked puts those records of failed stripes that were appended to this stream before all others.
-// Small ones are late by then, so their next stripe is neither delayed, paced nor joined by bulk records.
+// requeueLocked puts the records of failed stripes before all others in their own streams. Their next stripe is not delayed.
 func (s *stream) requeueLocked(records []*PendingRecord) {
-	var requeued []*PendingRecord
-	for _, pending := range records {
-		if pending.isBulk == s.isBulk {
+	for _, origin := range s.writer.listStreams() {
+		ownRecords := origin.selectOwnRecords(records)
+		for _, pending := range ownRecords {
 			pending.isRequeued = true
-			s.queuedBytes += pending.payloadShare
-			requeued = append(requeued, pending)
+			origin.queuedBytes += pending.payloadShare
 		}
+		origin.queue = append(ownRecords, origin.queue...)
+		origin.failReleasedLocked()
 	}
-	s.queue = append(requeued, s.queue...)
-	s.failReleasedLocked()
+}
+
+// selectOwnRecords returns those of records that were appended to s.
+func (s *stream) selectOwnRecords(records []*PendingRecord) []*PendingRecord {
+	return slices.DeleteFunc(slices.Clone(records), func(pending *PendingRecord) bool { return pending.isBulk != s.isBulk })
 }
 
 // failReleasedLocked removes the queued records that no commit will refer to.
@@ -60,8 +67,7 @@ func (s *stream) failReleasedLocked() {
 func (s *stream) dispatchLocked() {
 	for len(s.queue) > 0 && !s.writer.isClosed {
 		now := time.Now()
-		windowBytes, stripeBytes := s.computeLimitsLocked(now)
-		if s.batcher.InFlightBytes() >= windowBytes {
+		if s.isWindowFullLocked(now) {
 			return
 		}
 		if delay := s.computeDelayLocked(now); delay > 0 {
@@ -73,50 +79,51 @@ func (s *stream) dispatchLocked() {
 			return // The maintenance loop tries again.
 		}
 		s.stopTimerLocked()
-		s.extent.appendStripeLocked(s.takeBatchLocked(now, stripeBytes), targets, now)
+		s.extent.appendStripeLocked(targets, now)
 	}
 }
 
 // computeDelayLocked returns how much longer the queued records wait for their stripe.
-func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
-	if s.queuedBytes < format.MaxRecordSize && !s.queue[0].isRequeued {
-		expectsSmallStripe := s.isBulk && s.writer.expectsSmallStripeLocked(now)
-		queue := flow.StripeQueue{
-			RecordCount:      len(s.queue),
-			OldestAppendTime: s.queue[0].appendTime,
-			ByteCount:        s.queuedBytes,
-			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
-			CanJoin:          expectsSmallStripe && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
-			IsCongested:      expectsSmallStripe && s.writer.small.batcher.IsCongested(now),
-		}
-		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
+func (s *stream) computeDelayLocked(now time.Time) time.Duration {
+	first := s.queue[0]
+	if first.isRequeued {
+		return 0
 	}
-	if s.isBulk {
-		delay = max(delay, s.writer.pacer.ComputeDelay(now, s.queuedBytes))
+	queue := flow.StripeQueue{
+		RecordCount:      len(s.queue),
+		OldestAppendTime: first.appendTime,
+		IsFull:           s.queuedBytes >= format.MaxRecordSize,
+		IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
 	}
-	return delay
+	if s.isBulk && s.waitsForSmallStripes(now) {
+		queue.Small = s.writer.small.batcher
+	}
+	return s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
 }
 
-// expectsSmallStripeLocked reports whether small records are queued or still arriving.
-func (w *Writer) expectsSmallStripeLocked(now time.Time) bool {
-	return len(w.small.queue) > 0 || now.Sub(w.pacer.SmallAppendTime()) < w.config.Flow.Stripes.MaxBulkDelay
+// waitsForSmallStripes reports whether the queued records of the bulk stream should fill small stripes.
+func (s *stream) waitsForSmallStripes(now time.Time) bool {
+	small := &s.writer.small
+	// The first record may be the short tail of an object, and precede full ones.
+	recordBytes := max(s.queue[0].payloadShare, MinBulkRecordSize)
+	return s.queuedBytes < s.writer.config.Flow.Stripes.MaxFillQueueBytes &&
+		!small.isIdle() && small.batcher.CanCarry(recordBytes) && small.acceptsBulkRecords(now)
 }
 
-// takeBatchLocked removes the records of the next stripe from the queues.
-func (s *stream) takeBatchLocked(now time.Time, maxBytes int) []*PendingRecord {
-	w := s.writer
-	hasBacklog := w.hasBacklogLocked(now)
-	w.pacer.SetBacklog(hasBacklog)
-	if !s.isBulk && s.queue[0].isRequeued {
-		maxBytes = min(maxBytes, maxRequeuedStripeBytes)
+// acceptsBulkRecords reports whether bulk records may fill the stream's stripes.
+func (s *stream) acceptsBulkRecords(now time.Time) bool {
+	return !s.isBulk && !s.limiter.IsOverloaded(now)
+}
+
+// takeBatchLocked removes the records of the next stripe from the queues. ownBytes is the payload of
+// those of s. In a small stripe, bulk records follow them.
+func (s *stream) takeBatchLocked(now time.Time) (batch []*PendingRecord, ownBytes int) {
+	batch, ownBytes = s.takeRecordsLocked(format.MaxStripePayload)
+	if s.acceptsBulkRecords(now) {
+		bulkRecords, _ := s.writer.bulk.takeRecordsLocked(min(s.batcher.FillLimit(), format.MaxStripePayload) - ownBytes)
+		batch = append(batch, bulkRecords...)
 	}
-	batch, payloadBytes := s.takeRecordsLocked(max(maxBytes, s.queue[0].payloadShare))
-	// While a bulk stripe is being paced, it uses the share of the links that bulk records have.
-	if s.isBulk || batch[0].isRequeued || hasBacklog || w.pacer.ComputeDelay(now, 0) > 0 {
-		return batch
-	}
-	joined, _ := w.bulk.takeRecordsLocked(min(maxBytes-payloadBytes, s.batcher.ComputeJoinLimit(now)))
-	return append(batch, joined...)
+	return batch, ownBytes
 }
 
 // takeRecordsLocked removes the longest prefix of the queue whose payload is at most maxBytes.
@@ -143,7 +150,7 @@ func (s *stream) prepareExtentLocked() (erasure.SlotSet, bool) {
 			return targets, true
 		}
 	}
-	spare, geometry, ok := w.pool.take(clusterMap)
+	spare, geometry, ok := w.pool.take(clusterMap, s.isBulk)
 	if !ok {
 		// The limits on size and age yield to availability while control cannot allocate.
 		return targets, isWritable && !s.extent.hasReachedLimit(clusterMap, limitOverrunFactor)

@@ -2,27 +2,24 @@ package writer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"runtime"
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
 
 // appendTimeout ends an append to a drive that never answers. Failover does not wait for it.
 const appendTimeout = 15 * time.Second
-
-// minPacingSleep bounds the timer wakeups of a stripe.
-const minPacingSleep = 4 * time.Millisecond
-
-// minOverlapLatency is the stripe latency from which a task of AfterSend ends before the drives respond.
-const minOverlapLatency = 10 * time.Millisecond
 
 type stripeState int
 
@@ -34,16 +31,19 @@ const (
 
 // stripe tracks the units of one stripe. writer.mutex guards the variable fields.
 type stripe struct {
-	extent       *openExtent
-	blocks       format.BlockRange
-	payloadBytes int
-	objectBytes  int // The payload without record table and checksums.
-	// inFlightBytes is the payload of the stream's unfinished stripes, including this one, at closeTime.
-	inFlightBytes int
+	extent        *openExtent
+	blocks        format.BlockRange
+	payloadBytes  int
+	ownBytes      int // The payload of the records of its own stream.
 	closeTime     time.Time
+	burstInterval time.Duration
 	drives        *drive.Client
-	// The units are spread over sendDuration from closeTime.
-	sendDuration time.Duration
+	appendTime    time.Time // Of its oldest record.
+	// A bulk stripe sends its units after previousSent is closed, unless that is nil, and then closes sent.
+	previousSent, sent chan struct{}
+	// ctx ends if the stripe is aborted.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
 	sentTime, acknowledgmentTime time.Time
 
@@ -52,17 +52,17 @@ type stripe struct {
 	pending erasure.SlotSet      // Sent, or about to be, and not yet answered.
 	records []*PendingRecord     // While in flight.
 	entries []format.RecordEntry // While in flight.
+
 }
 
 func (s *stripe) unitBytes() int { return int(s.blocks.Count()) * drive.BlockSize }
 
-// appendStripeLocked assigns the extent's next blocks to a stripe of batch, and starts to send it.
-func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.SlotSet, now time.Time) {
+// appendStripeLocked assigns the extent's next blocks to a stripe of queued records, and starts to send it.
+func (e *openExtent) appendStripeLocked(targets erasure.SlotSet, now time.Time) {
 	w := e.writer
+	batch, ownBytes := e.stream.takeBatchLocked(now)
 	records := make([]format.Record, len(batch))
-	objectBytes := 0
 	for index, pending := range batch {
-		objectBytes += len(pending.record.Data.Bytes)
 		pending.upload.hasStripe = true
 		records[index] = pending.record
 		pending.record.Data.Retain() // The record may be completed elsewhere before it is encoded here.
@@ -70,21 +70,21 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.nextBlock, records)
 	s := &stripe{
 		extent: e, blocks: header.Layout().Blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
-		objectBytes: objectBytes, pending: targets, records: batch, entries: entries, drives: w.config.Drives,
+		ownBytes: ownBytes, pending: targets, records: batch, entries: entries, drives: w.config.Drives,
+		appendTime: batch[0].appendTime, sent: make(chan struct{}),
 	}
+	s.burstInterval = e.stream.batcher.ComputeBurstInterval(now.Sub(s.appendTime))
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if e.stream.batcher.PrefersLatency(w.uploads.Peak()) {
 		s.drives = s.drives.WithLatencyPreference()
 	}
-	if e.stream.isBulk {
-		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
-	} else if !batch[0].isRequeued {
-		s.sendDuration = w.pacer.ScheduleSmallStripe(now, s.payloadBytes, batch[0].appendTime)
+	if e.stream.isBulk && len(e.inFlight) > 0 {
+		s.previousSent = e.inFlight[len(e.inFlight)-1].sent
 	}
 	e.nextBlock = s.blocks.End
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
-	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.payloadBytes)
-	s.inFlightBytes = e.stream.batcher.InFlightBytes()
+	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.ownBytes)
 
 	encoder := w.findEncoderLocked(e.geometry)
 	w.tasks.Go(func() {
@@ -100,23 +100,14 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 		record.Data.Release()
 	}
 	w.config.Hook.Reach(extent.PointBeforeAppend)
-	sentCount := 0
-	// The units for this site have the shortest round trip, so they are sent last.
-	sendOrder := slices.AppendSeq(slices.Collect(targets.OutsideSite(w.config.Site).All()), targets.InSite(w.config.Site).All())
-	for _, slot := range sendOrder {
-		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
-		if delay := time.Until(sendTime); delay >= minPacingSleep {
-			time.Sleep(delay)
-		}
-		shard, unit, syncedEnd := e.shards[slot], units[slot], e.syncedEnds[slot].Load()
-		startTime := w.health.StartRequest(shard.DriveID)
-		s.drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
-			w.health.FinishRequest(shard.DriveID, startTime, err)
-			s.handleResponse(slot, syncedEnd, err)
-		})
-		if sentCount++; sentCount == targets.Count()/2 {
-			w.config.Hook.Reach(extent.PointDuringAppend)
-		}
+	if s.previousSent != nil {
+		<-s.previousSent
+	}
+	s.sendUnits(units, targets)
+	sentCount := targets.Count()
+	close(s.sent)
+	if !e.stream.isBulk {
+		s.drives.Scheduler().RecordSmallTransfer(rpc.Send, s.unitBytes()*sentCount*s.ownBytes/s.payloadBytes)
 	}
 	for _, unit := range units {
 		unit.Release()
@@ -134,11 +125,46 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	}
 }
 
+// sendUnits starts the appends to targets. Those of the own site are last, because they need no round trip between sites.
+func (s *stripe) sendUnits(units []*buffer.Buffer, targets erasure.SlotSet) {
+	config := &s.extent.writer.config
+	slots := slices.AppendSeq(slices.Collect(targets.OutsideSite(config.Site).All()), targets.InSite(config.Site).All())
+	for index, slot := range slots {
+		burstIndex := index * s.unitBytes() / config.Flow.Stripes.BurstBytes
+		time.Sleep(time.Until(s.closeTime.Add(time.Duration(burstIndex) * s.burstInterval)))
+		s.sendUnit(slot, rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes})
+		if index+1 == len(slots)/2 {
+			config.Hook.Reach(extent.PointDuringAppend)
+		}
+	}
+}
+
+// sendUnit starts the append to slot. The unit of a bulk stripe first waits for the link, unless the stripe is aborted.
+func (s *stripe) sendUnit(slot int, unit rpc.Payload) {
+	e, w := s.extent, s.extent.writer
+	shard := e.shards[slot]
+	drives := s.drives
+	if e.stream.isBulk {
+		var err error
+		drives, err = drives.WaitForLink(s.ctx, s.appendTime, drive.ClassClient, rpc.Send, shard, s.blocks.Count())
+		if err != nil {
+			s.handleResponse(slot, 0, err)
+			return
+		}
+	}
+	syncedEnd := e.syncedEnds[slot].Load()
+	request := w.config.Peers.StartRequest(peerhealth.ClientAppend, shard)
+	drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, unit, appendTimeout, func(err error) {
+		w.config.Peers.FinishRequest(request, err)
+		s.handleResponse(slot, syncedEnd, err)
+	})
+}
+
 func (s *stripe) runAfterSendTasks() {
 	w := s.extent.writer
 	var tasks []func()
 	w.mutex.Lock()
-	hasIdleTime := s.extent.stream.batcher.BaseLatency() >= minOverlapLatency
+	hasIdleTime := !s.extent.stream.batcher.IsFast()
 	for _, pending := range s.records {
 		if hasIdleTime && pending.afterSend != nil {
 			tasks = append(tasks, pending.afterSend)
@@ -213,7 +239,10 @@ func (s *stripe) acknowledgeLocked() {
 	s.acknowledgmentTime = now
 	e.acknowledgedBlocks = s.blocks.End
 	e.missing = e.missing.Union(e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
-	e.stream.recordAcknowledgmentLocked(s, now)
+	e.stream.batcher.RecordLatency(now.Sub(s.closeTime))
+	for _, stream := range e.writer.listStreams() {
+		stream.recordAcknowledgmentLocked(s, now)
+	}
 	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
 	s.finishLocked(stripeAcknowledged)
 }
@@ -221,20 +250,23 @@ func (s *stripe) acknowledgeLocked() {
 // finishLocked takes the stripe out of the window. Its unanswered units become stragglers.
 func (s *stripe) finishLocked(state stripeState) {
 	s.state, s.records, s.entries = state, nil, nil
-	s.extent.stream.batcher.RecordFinish(s.payloadBytes)
+	if state == stripeAborted {
+		s.cancel()
+	}
+	s.extent.stream.batcher.RecordFinish(s.ownBytes)
 	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
 	// worth a delay of the seal only if space is short.
 	if !s.pending.IsEmpty() && (state == stripeAcknowledged || s.extent.hasFullDrive) {
 		s.extent.stragglers[s] = struct{}{}
 	}
 	for slot := range s.pending.All() {
-		s.extent.writer.health.AddStragglerBytes(s.extent.driveIDs[slot], s.unitBytes())
+		s.extent.writer.config.Peers.AddStragglerBytes(s.extent.driveIDs[slot], s.unitBytes())
 	}
 }
 
 func (s *stripe) finishStragglerLocked(slot int) {
 	e := s.extent
-	e.writer.health.AddStragglerBytes(e.driveIDs[slot], -s.unitBytes())
+	e.writer.config.Peers.AddStragglerBytes(e.driveIDs[slot], -s.unitBytes())
 	if s.state == stripeAcknowledged && !s.synced.Contains(slot) {
 		e.missing = e.missing.With(slot)
 	}

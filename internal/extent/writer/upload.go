@@ -22,6 +22,7 @@ type Upload struct {
 	appendTime   time.Time // Of its last record.
 	isCounted    bool      // It is included in writer.uploads.
 	isSlow       bool      // MarkSlow was called.
+	isLarge      bool      // MarkLarge was called.
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
 	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
 	hasStripe    bool      // One of its records was sent to the drives.
@@ -72,13 +73,23 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 		u.isCounted = true
 		w.uploads.Add(pending.appendTime)
 	}
-	if u.isBulk = u.isBulk || size >= MinBulkRecordSize; u.isBulk {
-		pending.isBulk, u.isAwaited = true, size < MinBulkRecordSize
+	u.isBulk = u.isBulk || size >= MinBulkRecordSize || u.isLarge && !u.isSlow
+	if u.isBulk {
+		pending.isBulk = true
+		u.isAwaited = size < MinBulkRecordSize
 		w.bulk.enqueueLocked(pending)
 	} else {
 		w.small.enqueueLocked(pending)
 	}
 	return pending
+}
+
+// MarkLarge reports that the object is large, so that its records yield to small objects even if a lack of
+// memory shortens them. The short records of a slow client still share the stripes of small objects.
+func (u *Upload) MarkLarge() {
+	u.writer.mutex.Lock()
+	defer u.writer.mutex.Unlock()
+	u.isLarge = true
 }
 
 // MarkSlow reports that the upload's client is slow, so that no stripe should wait for its next record.
@@ -99,7 +110,7 @@ func (u *Upload) updateCountLocked() {
 
 // AfterSend offers work that can overlap the wait for the drives. The goroutine of the record's stripe calls
 // task after it has sent the units. It does not if it has sent them already, if the stripe is finished by
-// then, or if stripes take less than minOverlapLatency. After a failover, the next stripe calls task again.
+// then, or if the drives would respond before it ends. After a failover, the next stripe calls task again.
 func (p *PendingRecord) AfterSend(task func()) {
 	p.upload.writer.mutex.Lock()
 	defer p.upload.writer.mutex.Unlock()
@@ -153,15 +164,11 @@ type RecordTimes struct {
 func (u *Upload) SmallRecordTimes() (RecordTimes, bool) {
 	u.writer.mutex.Lock()
 	defer u.writer.mutex.Unlock()
-	if !u.hasOneSmallRecordLocked() {
+	if u.isBulk || len(u.stripes) != 1 || u.pendingCount > 0 {
 		return RecordTimes{}, false
 	}
 	stripe := u.stripes[0]
 	return RecordTimes{u.appendTime, stripe.closeTime, stripe.sentTime, stripe.acknowledgmentTime}, true
-}
-
-func (u *Upload) hasOneSmallRecordLocked() bool {
-	return !u.isBulk && len(u.stripes) == 1 && u.pendingCount == 0
 }
 
 // Release ends the lease, once the commit has an outcome or is abandoned. Records that are still
@@ -172,9 +179,6 @@ func (u *Upload) Release() {
 	delete(u.writer.leaseHolders, u)
 	if u.isCounted && !u.isReleased {
 		u.writer.uploads.Remove()
-	}
-	if u.isCommitting && u.hasOneSmallRecordLocked() {
-		u.writer.small.batcher.RecordCommit(time.Since(u.appendTime))
 	}
 	u.stripes = nil
 	u.isReleased = true

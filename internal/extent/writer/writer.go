@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -27,6 +28,14 @@ type Config struct {
 	WriterID uint64
 }
 
+func (c *Config) assessGroup(clusterMap *cluster.Map, driveIDs []uint64) peerhealth.Assessment {
+	return c.Peers.AssessGroup(peerhealth.ClientAppend, clusterMap, driveIDs)
+}
+
+func (c *Config) selectGeometry(clusterMap *cluster.Map, driveIDs []uint64) (erasure.Geometry, int) {
+	return extent.SelectGeometry(clusterMap, len(driveIDs), c.assessGroup(clusterMap, driveIDs))
+}
+
 // Writer packs the records of concurrent uploads into stripes.
 //
 // A record waits in the queue of a stream until the batching policy closes a stripe. The stripe gets
@@ -35,7 +44,6 @@ type Config struct {
 // its records and those of all later stripes return to the queue, and the extent is sealed before it.
 type Writer struct {
 	config  Config
-	health  *extent.DriveHealth
 	pool    *extentPool
 	metrics writerMetrics
 
@@ -52,7 +60,6 @@ type Writer struct {
 	small, bulk  stream
 	resumeTime   time.Time // When a record last found both streams idle.
 	uploads      *flow.UploadCounter
-	pacer        *flow.Pacer
 	extents      map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseHolders map[*Upload]struct{}     // The uploads that have an acknowledged stripe.
 	encoders     map[erasure.Geometry]*erasure.Encoder
@@ -63,7 +70,6 @@ func New(config Config) *Writer {
 	config.Dependencies = config.ApplyDefaults()
 	w := &Writer{
 		config:       config,
-		health:       extent.NewDriveHealth(config.Dependencies),
 		wakeup:       make(chan struct{}, 1),
 		extents:      map[*openExtent]struct{}{},
 		leaseHolders: map[*Upload]struct{}{},
@@ -72,7 +78,6 @@ func New(config Config) *Writer {
 	w.metrics = newWriterMetrics(config.Registerer)
 	w.pool = &extentPool{
 		config:    config,
-		health:    w.health,
 		onChange:  func() { timing.Notify(w.wakeup) },
 		onDiscard: w.sealUnusedExtent,
 		wakeup:    make(chan struct{}, 1),
@@ -81,7 +86,6 @@ func New(config Config) *Writer {
 	w.small = stream{writer: w, batcher: policy.NewStripeBatcher(false), limiter: policy.NewLimiter(policy.SmallWrites)}
 	w.bulk = stream{writer: w, isBulk: true, batcher: policy.NewStripeBatcher(true), limiter: policy.NewLimiter(policy.BulkWrites)}
 	w.uploads = policy.NewUploadCounter()
-	w.pacer = policy.NewPacer()
 	w.sealContext, w.cancelSeals = context.WithCancel(context.Background())
 	loopContext, cancelLoops := context.WithCancel(w.sealContext)
 	w.cancelLoops = cancelLoops
@@ -116,7 +120,7 @@ type Backlog struct {
 func (w *Writer) MeasureBacklog() Backlog {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return Backlog{w.small.queuedBytes + w.bulk.queuedBytes, w.health.StragglerBytes()}
+	return Backlog{w.small.queuedBytes + w.bulk.queuedBytes, w.config.Peers.StragglerBytes()}
 }
 
 // Close fails unacknowledged records and seals the Writer's extents. If ctx ends first, the remaining
@@ -190,7 +194,7 @@ func (w *Writer) checkExtentsAndQueues(clusterMap *cluster.Map) time.Duration {
 		}
 	}
 	w.isActive = delay <= activeCheckInterval
-	return w.health.LimitToSiteTimeout(max(delay, activeCheckInterval))
+	return w.config.Peers.LimitToSiteTimeout(max(delay, activeCheckInterval))
 }
 
 func (w *Writer) findEncoderLocked(geometry erasure.Geometry) *erasure.Encoder {
