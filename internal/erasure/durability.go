@@ -13,7 +13,7 @@ func (g Geometry) IsDurable(synced SlotSet) bool {
 const maxSkippedSlotsPerSite = 2
 
 // CanAcknowledge is the only rule for whether slots can take a write: a stripe that is synced in them
-// is durable, and lacks at most two slots of each site.
+// is durable, and lacks at most two slots of each site. A gateway's stripe that is durable waits only briefly for the rest.
 func (g Geometry) CanAcknowledge(synced SlotSet) bool {
 	skipped := g.Slots().Subtract(synced)
 	for site := range SiteCount {

@@ -171,3 +171,35 @@ func TestReadOfATwoSiteExtentPrefersTheLocalMirrorUnlessItIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestDurableStripeWaitsOnlyBrieflyForStalledNodes(t *testing.T) {
+	const marginTimeout, stallDuration = 30 * time.Millisecond, 500 * time.Millisecond
+	for _, test := range []struct {
+		stalledSlots []int
+		expected     time.Duration
+	}{
+		{[]int{0, 1, 2, 3, 4, 5}, 0},
+		{[]int{1, 4, 7, 10, 13}, marginTimeout},
+		{[]int{1, 4, 7, 2, 5, 0, 3}, marginTimeout},
+		{[]int{1, 4, 7, 2, 5, 8}, stallDuration}, // Only 18 units outside site 0 violate the durability rule.
+	} {
+		runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+			writer := f.startWriter(writerConfig{})
+			delays := map[uint32]time.Duration{}
+			for _, slot := range test.stalledSlots {
+				delays[f.Nodes[slot].ID] = stallDuration
+			}
+			f.setLatency(delays)
+			startTime := time.Now()
+			record := f.writeRecordWithin(writer, 300_000, test.expected+oneRoundTrip)
+			if actual := time.Since(startTime); actual < test.expected+siteRoundTrip {
+				t.Fatalf("the write without slots %v took %v, expected at least %v", test.stalledSlots, actual, test.expected+siteRoundTrip)
+			}
+			if test.expected < stallDuration {
+				// The stalled units never arrive. Then a site and one more drive are lost.
+				f.Network.Isolate(slices.Concat(slices.Collect(maps.Keys(delays)), f.listSiteNodes(0), []uint32{f.Nodes[35].ID})...)
+				f.requireReadable(f.startReader(readerConfig{}), record)
+			}
+		})
+	}
+}

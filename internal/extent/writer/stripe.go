@@ -53,6 +53,8 @@ type stripe struct {
 	records []*PendingRecord     // While in flight.
 	entries []format.RecordEntry // While in flight.
 
+	marginTimer       *time.Timer
+	hasMarginTimedOut bool
 }
 
 func (s *stripe) unitBytes() int { return int(s.blocks.Count()) * drive.BlockSize }
@@ -200,6 +202,7 @@ func (s *stripe) handleResponse(slot int, syncedEnd uint32, err error) {
 	}
 	switch {
 	case err == nil:
+		s.startMarginTimerLocked()
 		if !e.acknowledgeStripesLocked() {
 			return
 		}
@@ -219,7 +222,7 @@ func (s *stripe) handleResponse(slot int, syncedEnd uint32, err error) {
 // reports whether there is one.
 func (e *openExtent) acknowledgeStripesLocked() bool {
 	count := 0
-	for ; count < len(e.inFlight) && e.geometry.CanAcknowledge(e.inFlight[count].synced); count++ {
+	for ; count < len(e.inFlight) && e.inFlight[count].isAcknowledgeableLocked(); count++ {
 		e.inFlight[count].acknowledgeLocked()
 	}
 	e.inFlight = slices.Delete(e.inFlight, 0, count)
@@ -250,6 +253,9 @@ func (s *stripe) acknowledgeLocked() {
 // finishLocked takes the stripe out of the window. Its unanswered units become stragglers.
 func (s *stripe) finishLocked(state stripeState) {
 	s.state, s.records, s.entries = state, nil, nil
+	if s.marginTimer != nil {
+		s.marginTimer.Stop()
+	}
 	if state == stripeAborted {
 		s.cancel()
 	}
