@@ -34,7 +34,7 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 			case r.retirement != nil || r.isAbandoned():
 			case !matches(r.descriptor):
 				remaining = append(remaining, r)
-			case r.isFrozen && !r.isContradicted():
+			case r.isStopped && !r.isContradicted():
 				return struct{}{}, fmt.Errorf("the replica of group %d is being replaced; repeat the command", r.groupID)
 			default:
 				r.markContradicted(abandonmentReason)
@@ -109,7 +109,7 @@ func (h *Host) deleteStoppedReplicas(successor *Descriptor) error {
 					continue
 				}
 				r.retireIfSuperseded(successor)
-				r.freeze(r.deleteRows)
+				r.stop(r.deleteRows)
 				isPending = true
 			}
 			return isPending, nil

@@ -80,7 +80,7 @@ func (c *Config) applyDefaults() {
 }
 
 // All timeouts are counted in ticks of the event loop, so that a process that is paused or starved
-// of CPU does not blame its peers.
+// of CPU does not attribute the delay to its peers.
 const (
 	tickInterval = liveness.TickInterval
 

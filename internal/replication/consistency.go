@@ -49,10 +49,10 @@ type localChecksum struct {
 // isRunning may be called on a nil checksum.
 func (c *localChecksum) isRunning() bool { return c != nil && c.digest == nil }
 
-// hasVerdict may be called on a nil checksum.
-func (c *localChecksum) hasVerdict() bool { return c != nil && c.majorityDigest != nil }
+// hasMajorityDigest may be called on a nil checksum.
+func (c *localChecksum) hasMajorityDigest() bool { return c != nil && c.majorityDigest != nil }
 
-func makeVerdict(checkID uint64, majorityDigest []byte) *pb.Message {
+func makeMajorityDigestMessage(checkID uint64, majorityDigest []byte) *pb.Message {
 	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_VERDICT, Nonce: checkID, Context: majorityDigest}
 }
 
@@ -91,7 +91,7 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
 	for _, digest := range digests {
 		if election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
-			return r.announceVerdict(descriptor, digests, digest, checkID, index), nil
+			return r.broadcastResult(descriptor, digests, digest, checkID, index), nil
 		}
 	}
 	return ConsistencyReport{}, fmt.Errorf("no majority of group %d agrees at index %d: %d of %d replicas reported",
@@ -162,9 +162,9 @@ func (r *replica) collectChecksums(
 	return digests, index
 }
 
-// announceVerdict sends the majority's digest to every replica, also to one that is still computing its own.
+// broadcastResult sends the majority's digest to every replica, also to one that is still computing its own.
 // It runs outside the event loop.
-func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
+func (r *replica) broadcastResult(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
 	report := ConsistencyReport{Index: index}
 	for _, member := range descriptor.Replicas {
 		switch digests[member.ReplicaId] {
@@ -175,8 +175,8 @@ func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]str
 		default:
 			report.DivergedNodeIDs = append(report.DivergedNodeIDs, member.NodeId)
 		}
-		verdict := makeVerdict(checkID, []byte(expectedDigest))
-		r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, verdict) })
+		message := makeMajorityDigestMessage(checkID, []byte(expectedDigest))
+		r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, message) })
 	}
 	return report
 }
@@ -185,7 +185,7 @@ func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]str
 func (r *replica) deliver(toReplicaID uint64, message *pb.Message) {
 	if toReplicaID != r.id {
 		r.send(toReplicaID, message)
-	} else if !r.isFrozen {
+	} else if !r.isStopped {
 		message.FromReplicaId = r.id
 		r.handleMessage(message)
 	}
@@ -210,7 +210,7 @@ func (r *replica) startChecksum(request *pb.ChecksumRequest) {
 			if err == nil { // otherwise the store has failed or is closing
 				checksum.digest = digest
 				r.deliver(request.RequesterReplicaId, checksum.makeResult())
-				r.applyVerdict(checksum)
+				r.applyComparison(checksum)
 			}
 		})
 	})
@@ -222,15 +222,15 @@ func (r *replica) reportChecksum(toReplicaID, checkID uint64) {
 	}
 }
 
-func (r *replica) handleChecksumVerdict(message *pb.Message) {
+func (r *replica) handleMajorityDigest(message *pb.Message) {
 	if c := r.checksum; c != nil && c.checkID == message.Nonce {
 		c.majorityDigest = bytes.Clone(message.Context)
-		r.applyVerdict(c)
+		r.applyComparison(c)
 	}
 }
 
-// applyVerdict waits for both digests. It also marks the children that have split off since the check.
-func (r *replica) applyVerdict(checksum *localChecksum) {
+// applyComparison waits for both digests. It also marks the children that have split off since the check.
+func (r *replica) applyComparison(checksum *localChecksum) {
 	if checksum.isRunning() || checksum.majorityDigest == nil {
 		return
 	}
@@ -239,7 +239,7 @@ func (r *replica) applyVerdict(checksum *localChecksum) {
 		switch {
 		case !checksum.descriptor.ContainsKey(owner.startKey):
 			return
-		case owner.isFrozen:
+		case owner.isStopped:
 		case bytes.Equal(checksum.digest, checksum.majorityDigest):
 			owner.markCompared()
 		default:
@@ -266,17 +266,17 @@ func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
-// requestVerdict repeats a result that has no verdict to one member, which depends on attemptNumber.
-func (r *replica) requestVerdict(attemptNumber uint64) {
-	if c := r.checksum; c != nil && !c.isRunning() && !c.hasVerdict() && !r.isFrozen {
+// requestMajorityDigest repeats a result that has no majority digest to one member, which depends on attemptNumber.
+func (r *replica) requestMajorityDigest(attemptNumber uint64) {
+	if c := r.checksum; c != nil && !c.isRunning() && !c.hasMajorityDigest() && !r.isStopped {
 		members := r.descriptor.Replicas
 		r.send(members[attemptNumber%uint64(len(members))].ReplicaId, c.makeResult())
 	}
 }
 
 func (r *replica) handleChecksumResult(message *pb.Message) {
-	if c := r.checksum; c.hasVerdict() && c.checkID == message.Nonce {
-		r.send(message.FromReplicaId, makeVerdict(c.checkID, c.majorityDigest))
+	if c := r.checksum; c.hasMajorityDigest() && c.checkID == message.Nonce {
+		r.send(message.FromReplicaId, makeMajorityDigestMessage(c.checkID, c.majorityDigest))
 	}
 	select {
 	case r.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:

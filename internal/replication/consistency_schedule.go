@@ -52,7 +52,7 @@ func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySch
 	}
 }
 
-// updateComparisonTimes stores now as the comparison time of each replica that has none, or that has the verdict of a
+// updateComparisonTimes stores now as the comparison time of each replica that has none, or that has the result of a
 // check other than the one in recordedChecks. It returns the groups that are due, and runs in the event loop.
 func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
 	prefix := []byte{prefixStore, kindComparisonTime}
@@ -70,7 +70,7 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 	for _, status := range h.ListReplicas() {
 		groupID := status.Descriptor.GroupId
 		checkID := recordedChecks[groupID]
-		if checksum := h.replicaTable.find(groupID).checksum; checksum.hasVerdict() {
+		if checksum := h.replicaTable.find(groupID).checksum; checksum.hasMajorityDigest() {
 			checkID = checksum.checkID
 		}
 		comparisonTime, isRecorded := comparisonTimes[groupID]

@@ -13,7 +13,7 @@ import (
 // A replica never discards a committed entry. Every later leader has such an entry, unless stores that
 // were restored without a witness have elected it. Raft does not check that: it ignores appends below
 // its commit index, and installs any later snapshot. The replica therefore compares whatever a leader
-// reveals of its log with its own. If they differ it is contradicted: it is frozen, also after a restart,
+// reveals of its log with its own. If they differ it is contradicted: it is stopped, also after a restart,
 // and keeps its rows and log until an operator has chosen one of the two histories.
 //
 // The last entries of a log may be committed without the replica's knowledge, and would be overwritten
@@ -101,9 +101,9 @@ func (r *replica) handleLeaderConflict(reason string) {
 		return
 	}
 	r.isCommitTermUnknown = false
-	r.freeze(func() {
+	r.stop(func() {
 		r.election = election.NewMachine(r.id, newRandomID(), r.descriptor)
-		r.unfreeze()
+		r.resume()
 	})
 }
 
@@ -146,20 +146,20 @@ func (r *replica) handleMissingCommit(message *pb.Message) {
 		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.commit))
 }
 
-// markContradicted freezes the replica durably. reason is for the operator.
+// markContradicted stops the replica durably. reason is for the operator.
 func (r *replica) markContradicted(reason string) {
 	batch := newBatch(r.host.store.database, nil)
 	batch.Set(makeStateKey(r.groupID, suffixContradiction), []byte(reason))
 	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
-	r.freezeAsContradicted(reason)
+	r.stopAsContradicted(reason)
 }
 
-func (r *replica) freezeAsContradicted(reason string) {
+func (r *replica) stopAsContradicted(reason string) {
 	r.contradiction = reason
 	if !r.isAbandoned() {
 		r.getLogger().Error("a leader contradicts committed entries; the replica keeps its rows and stops", "reason", reason)
 		r.host.hasContradictedReplica.Store(true)
 	}
-	r.freeze(nil)
+	r.stop(nil)
 	r.publishStatus()
 }

@@ -15,7 +15,7 @@ const activeGroupTicks = 20
 // liveness declares its store dead. No safety rule depends on it: it only starts elections earlier.
 //
 //  1. A follower pings the store of a leader that has had requests and has become silent, or that a
-//     client or a candidate doubts, and the other stores of its site. Any envelope answers a ping.
+//     client or a candidate suspects, and the other stores of its site. Any envelope answers a ping.
 //  2. After half of the timeout the store is suspected, and its followers grant votes to others. All
 //     other peers are pinged then, so that those that have failed with it are not ranked as candidates,
 //     and the followers report their log positions, so that the first candidate has the longest log.
@@ -137,7 +137,7 @@ func (h *Host) checkResponsiveness(p *peer) {
 	}
 }
 
-// visitActiveFollowers visits the replicas that leader's store leads, and that are active or doubt it.
+// visitActiveFollowers visits the replicas that leader's store leads, and that are active or suspect it.
 func (h *Host) visitActiveFollowers(leader *peer, visit func(*replica)) {
 	for _, r := range h.replicaTable.ordered {
 		if r.leaderNodeID == leader.nodeID && (r.isActive() || r.suspicionTicks > 0) {

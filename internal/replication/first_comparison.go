@@ -20,7 +20,7 @@ type firstComparisonState struct {
 	// nextComparisonRequestTick is when this replica repeats its request.
 	nextComparisonRequestTick uint64
 	// A leader ignores requests while a check is queued or running, and then until nextComparisonTick,
-	// so that those which were sent before its verdict arrived expire.
+	// so that those which were sent before its result arrived expire.
 	isComparisonPending bool
 	nextComparisonTick  uint64
 }

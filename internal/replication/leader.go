@@ -180,8 +180,8 @@ func (r *replica) stepDown() {
 	r.campaign()
 }
 
-// canLead reports whether member, another replica, is fit to become the leader.
-func (r *replica) canLead(member *pb.Replica) bool {
+// isEligibleSuccessor reports whether member, another replica, is fit to become the leader.
+func (r *replica) isEligibleSuccessor(member *pb.Replica) bool {
 	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.isMemberLive(member) &&
 		!r.host.peers[member.NodeId].declinesLeadership && !r.leader.getFollower(member.ReplicaId).isRegressed
 }
@@ -189,7 +189,7 @@ func (r *replica) canLead(member *pb.Replica) bool {
 // chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
 // the group, to spread a store's leaderships, and avoids replicas that failed to take over.
 func (r *replica) chooseSuccessor() (successor *pb.Replica) {
-	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !r.canLead(member) })
+	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !r.isEligibleSuccessor(member) })
 	for i := range members {
 		member := members[(r.groupID+uint64(i))%uint64(len(members))]
 		follower := r.leader.getFollower(member.ReplicaId)
@@ -240,7 +240,7 @@ func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 // findSuccessorOnNode returns the replica on nodeID if it can take over without a long catch-up.
 func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
 	for _, member := range r.descriptor.Replicas {
-		if member.NodeId == nodeID && r.canLead(member) && !r.isSnapshotPending(member.ReplicaId) &&
+		if member.NodeId == nodeID && r.isEligibleSuccessor(member) && !r.isSnapshotPending(member.ReplicaId) &&
 			r.isNearLogEnd(max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
 			return member
 		}
@@ -280,7 +280,7 @@ func (h *Host) drainLeaderships() (remainingCount int) {
 		r.wake()
 		r.transferToSuccessor()
 		for _, member := range r.descriptor.Replicas {
-			if r.canLead(member) {
+			if r.isEligibleSuccessor(member) {
 				remainingCount++
 				break
 			}

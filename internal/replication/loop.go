@@ -228,7 +228,7 @@ func (h *Host) sweepReplicas() {
 	for _, r := range h.replicaTable.ordered {
 		if h.tickCount%liveness.SubscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
-			r.requestVerdict(h.tickCount / liveness.SubscriptionRenewalTicks)
+			r.requestMajorityDigest(h.tickCount / liveness.SubscriptionRenewalTicks)
 		}
 		if r.leader != nil {
 			leaderCount++

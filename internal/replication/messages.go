@@ -99,7 +99,7 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 	r := h.replicaTable.byGroupID[message.GroupId]
 	isMember := r != nil && r.retirement == nil
 	if isMember && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
-		if !r.isFrozen {
+		if !r.isStopped {
 			r.rememberNode(message.FromReplicaId, nodeID)
 			r.handleMessage(message)
 		}
@@ -193,7 +193,7 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_CHECKSUM_RESULT:
 		r.handleChecksumResult(message)
 	case pb.MessageKind_KIND_CHECKSUM_VERDICT:
-		r.handleChecksumVerdict(message)
+		r.handleMajorityDigest(message)
 	case pb.MessageKind_KIND_COMPARISON_REQUEST:
 		r.handleComparisonRequest()
 	case pb.MessageKind_KIND_HISTORY_REQUEST:

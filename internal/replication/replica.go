@@ -46,10 +46,10 @@ type replica struct {
 
 	node     *raft.RawNode
 	election *election.Machine
-	isFrozen bool
-	// onIdle runs once a frozen replica has no write or apply task in progress.
+	isStopped bool
+	// onIdle runs once a stopped replica has no write or apply task in progress.
 	onIdle func()
-	// retirement is set while the replica is frozen because it was removed.
+	// retirement is set while the replica is stopped because it was removed.
 	retirement *retirement
 
 	// role, leaderID and hardState mirror the RawNode. They are exact between two events.
@@ -76,7 +76,7 @@ type replica struct {
 	nextRetryTick uint64
 
 	isDiverged bool
-	// contradiction, if not empty, is why the replica is frozen for good. See contradiction.go.
+	// contradiction, if not empty, is why the replica is permanently stopped. See contradiction.go.
 	contradiction string
 	// The entries up to protectedIndex are kept as if they were known to be committed.
 	protectedIndex uint64
@@ -157,8 +157,8 @@ func (r *replica) startNode() {
 	r.markDirty()
 }
 
-// freeze stops the replica, and calls onIdle once nothing else reads or writes its keys.
-func (r *replica) freeze(onIdle func()) {
+// stop stops the replica, and calls onIdle once nothing else reads or writes its keys.
+func (r *replica) stop(onIdle func()) {
 	r.published.Store(nil)
 	if r.election.IsConfirmed() {
 		r.host.confirmedSpans.recordSpan(r.descriptor) // A snapshot or a removal can skip splits.
@@ -166,7 +166,7 @@ func (r *replica) freeze(onIdle func()) {
 	if r.leader != nil {
 		r.broadcastStepDown()
 	}
-	r.isFrozen, r.onIdle = true, onIdle
+	r.isStopped, r.onIdle = true, onIdle
 	r.node = nil
 	r.leader = nil
 	r.committedEntries = nil
@@ -176,8 +176,8 @@ func (r *replica) freeze(onIdle func()) {
 	r.markDirty()
 }
 
-func (r *replica) unfreeze() {
-	r.isFrozen = false
+func (r *replica) resume() {
+	r.isStopped = false
 	if !r.election.IsPolling() {
 		r.startNode()
 		r.probeMembers()
@@ -224,7 +224,7 @@ func (r *replica) processInput() {
 
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
-	if !r.isFrozen {
+	if !r.isStopped {
 		r.tickVerification()
 		r.tickForkPoll()
 	}
@@ -234,7 +234,7 @@ func (r *replica) tick() bool {
 			r.pollSuccessors()
 		}
 		return true
-	case r.isFrozen:
+	case r.isStopped:
 		return false
 	case r.election.IsPolling():
 		if r.isRetryDue() {
@@ -297,7 +297,7 @@ func (r *replica) handlePeerReturn(nodeID uint32) {
 			r.requestHistory(member)
 		}
 		switch {
-		case member.NodeId != nodeID || r.isFrozen:
+		case member.NodeId != nodeID || r.isStopped:
 		case r.election.IsPolling():
 			r.pollMember(member)
 		case r.leader != nil:

@@ -45,7 +45,7 @@ func (h *Host) loadReplicas() error {
 			h.replicaTable.byGroupID[groupID].log.termHistory = history
 			return history.UnmarshalVT(value)
 		case suffixContradiction:
-			h.replicaTable.byGroupID[groupID].freezeAsContradicted(string(value))
+			h.replicaTable.byGroupID[groupID].stopAsContradicted(string(value))
 		}
 		return nil
 	})

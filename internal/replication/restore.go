@@ -36,7 +36,7 @@ func (r *replica) isSupersededBy(descriptor *Descriptor) bool {
 
 // retireIfSuperseded starts the retirement of r if descriptor was recovered in its place.
 func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
-	if r.retirement != nil || r.isFrozen && !r.isAbandoned() || !r.isSupersededBy(descriptor) {
+	if r.retirement != nil || r.isStopped && !r.isAbandoned() || !r.isSupersededBy(descriptor) {
 		return
 	}
 	// The tombstone removes no replica: if r has missed a split, its group may still serve other keys.

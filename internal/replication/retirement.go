@@ -10,7 +10,7 @@ import (
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// retirement is the state of a removed replica, which is frozen and keeps its rows until other replicas
+// retirement is the state of a removed replica, which is stopped and keeps its rows until other replicas
 // are proved to hold them. The notice of a removal is one replica's word, and the new voters may have
 // been lost since.
 //
@@ -43,7 +43,7 @@ type retirement struct {
 func (r *replica) retire(descriptor *Descriptor) {
 	r.getLogger().Info("replica was removed; keeping its rows until a quorum of its successors holds them",
 		"generation", descriptor.Generation, "voter_node_ids", descriptor.VoterNodeIDs())
-	r.freeze(nil)
+	r.stop(nil)
 	r.host.tombstones[r.groupID] = descriptor
 	r.retirement = &retirement{key: r.startKey, successor: descriptor}
 	r.retirement.addNodes(r.descriptor)
@@ -103,7 +103,7 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 		if recent := response.TermHistory.GetPositions(); len(recent) > 0 && request.Index != 0 && request.Index <= recent[len(recent)/2].Index {
 			response.TermHistory = r.log.prependTermArchive(response.TermHistory)
 		}
-		if isHolder && !r.isFrozen && r.leaderID != 0 {
+		if isHolder && !r.isStopped && r.leaderID != 0 {
 			response.History = r.log.encodePosition(r.hardState.commit)
 		}
 	}
@@ -160,7 +160,7 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 		return
 	}
 	if len(descriptor.EndKey) == 0 || !r.descriptor.ContainsKey(descriptor.EndKey) {
-		r.freeze(r.deleteRows)
+		r.stop(r.deleteRows)
 		return
 	}
 	r.retirement = &retirement{key: bytes.Clone(descriptor.EndKey), nodeIDs: t.nodeIDs}

@@ -20,7 +20,7 @@ var (
 )
 
 // snapshotSession is an accepted snapshot. Its goroutine stages the rows while the old replica, if
-// any, keeps running; the replica is frozen only for the last chunk and the atomic install.
+// any, keeps running; the replica is stopped only for the last chunk and the atomic install.
 type snapshotSession struct {
 	nodeID uint32
 	offer  *pb.SnapshotOffer
@@ -35,7 +35,7 @@ type snapshotDelivery struct {
 	call  rpc.ServerCall[*rpc.Empty]
 }
 
-// installPlan is what the event loop knows about the frozen replica that a snapshot replaces.
+// installPlan is what the event loop knows about the stopped replica that a snapshot replaces.
 type installPlan struct {
 	replica   *replica
 	hardState hardState
@@ -132,7 +132,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	case r.id != offer.ToReplicaId:
 		r.learnDescriptor(descriptor)
 		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
-	case r.isFrozen:
+	case r.isStopped:
 		return errors.New("replica is contradicted, or is being replaced or deleted")
 	case !r.checkSnapshotOffer(session.nodeID, offer):
 		return errors.New("snapshot contradicts committed entries of the replica")
@@ -233,7 +233,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
 	stateMachine, err := h.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
 	if err != nil {
-		// It is unknown whether the frozen replica's state is still in the store.
+		// It is unknown whether the stopped replica's state is still in the store.
 		if h.ctx.Err() == nil {
 			h.store.Fail(fmt.Errorf("install snapshot of group %d: %w", descriptor.GroupId, err))
 		}
@@ -261,12 +261,12 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()
-		r.unfreeze()
+		r.resume()
 	})
 	return nil
 }
 
-// planInstall freezes the replica, creating it if necessary to reserve its span, and sends one plan.
+// planInstall stops the replica, creating it if necessary to reserve its span, and sends one plan.
 func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	if err := h.validateSnapshot(session); err != nil {
 		plans <- installPlan{err: err}
@@ -284,9 +284,9 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
-	r.freeze(func() {
+	r.stop(func() {
 		if err := r.validateSnapshotIndex(applied.index); err != nil && !isNew {
-			r.unfreeze() // its last apply task has overtaken the snapshot
+			r.resume() // its last apply task has overtaken the snapshot
 			plans <- installPlan{err: err}
 			return
 		}

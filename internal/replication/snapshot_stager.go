@@ -88,7 +88,7 @@ func (s *snapshotStager) commit(obsoleteSpans []Span, state hardState) error {
 	return s.commitReplacement()
 }
 
-// batchReplacer must be used only while the spans are frozen, because it reads them.
+// batchReplacer must be used only while the spans are stopped, because it reads them.
 type batchReplacer struct {
 	*Batch
 	store *store

@@ -145,7 +145,7 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 	r.subscribeToMembers()
 	switch {
 	case !isFirstRun:
-		r.unfreeze()
+		r.resume()
 	case leaderID == r.id:
 		r.leadFirstTerm()
 	default:

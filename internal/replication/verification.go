@@ -96,7 +96,7 @@ func (r *replica) tickVerification() {
 }
 
 func (r *replica) requestHistory(member *pb.Replica) {
-	if poll := r.historyPoll; poll != nil && !r.isFrozen && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
+	if poll := r.historyPoll; poll != nil && !r.isStopped && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
 		r.send(member.ReplicaId, &pb.Message{
 			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.index, LogTerm: r.applied.term,
 		})

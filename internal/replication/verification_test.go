@@ -153,7 +153,7 @@ func TestRowsDamagedBeforeUpgradeAreNeverServedOrCopied(t *testing.T) {
 }
 
 func TestChildOfUncomparedReplicaIsCompared(t *testing.T) {
-	t.Run("peers have the verdict of the parent", func(t *testing.T) { checkChildOfUncomparedReplica(t) })
+	t.Run("peers have the result of the parent", func(t *testing.T) { checkChildOfUncomparedReplica(t) })
 	t.Run("peers have restarted", func(t *testing.T) { checkChildOfUncomparedReplica(t, 1, 2, 3, 4, 6, 7, 8, 9) })
 }
 
@@ -176,7 +176,7 @@ func checkChildOfUncomparedReplica(t *testing.T, restartedNodeIDs ...uint32) {
 	})
 }
 
-func TestVerdictReachesChildThatSplitOffDuringCheck(t *testing.T) {
+func TestMajorityDigestReachesChildThatSplitOffDuringCheck(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.put("z", "a")
 		c.requireConvergence(rootGroupID)

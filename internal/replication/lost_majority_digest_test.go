@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-func TestDivergedReplicaAsksForALostVerdict(t *testing.T) {
+func TestDivergedReplicaAsksForALostMajorityDigest(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		const divergedID = 5
 		c.put("key", "a")
@@ -28,7 +28,7 @@ func TestDivergedReplicaAsksForALostVerdict(t *testing.T) {
 	})
 }
 
-func TestCheckWithoutAVerdictLeavesTheGroupDue(t *testing.T) {
+func TestCheckWithoutAMajorityLeavesTheGroupDue(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		const period = 40 * time.Second
 		var elapsedPeriods, checkCount atomic.Int64
@@ -44,7 +44,7 @@ func TestCheckWithoutAVerdictLeavesTheGroupDue(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*siteRoundTrip/2)
 		defer cancel()
 		if _, err := leader.CheckConsistency(ctx, rootGroupID); err == nil {
-			t.Fatal("the interrupted check has a verdict")
+			t.Fatal("the interrupted check has a result")
 		}
 		elapsedPeriods.Add(1)
 		time.Sleep(period)
