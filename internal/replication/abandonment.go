@@ -13,12 +13,17 @@ import (
 // abandonmentReason is stored like a contradiction, so an abandoned replica stays stopped after a restart.
 const abandonmentReason = "an operator has accepted a loss of data"
 
+// isAbandoned remains true when an abandoned replica retires.
 func (r *replica) isAbandoned() bool { return r.contradiction == abandonmentReason }
+
+func (r *replica) isAbandonedOrRetiring() bool {
+	return r.lifecycle == stateAbandoned || r.lifecycle == stateRetiring
+}
 
 // isStoreAbandoned reports whether the store has an abandoned replica, and all its others are abandoned or retiring.
 func (h *Host) isStoreAbandoned() bool {
-	canServe := func(r *replica) bool { return r.retirement == nil && !r.isAbandoned() }
-	return slices.ContainsFunc(h.replicaTable.ordered, (*replica).isAbandoned) && !slices.ContainsFunc(h.replicaTable.ordered, canServe)
+	isInUse := func(r *replica) bool { return !r.isAbandonedOrRetiring() }
+	return slices.ContainsFunc(h.replicaTable.ordered, (*replica).isAbandoned) && !slices.ContainsFunc(h.replicaTable.ordered, isInUse)
 }
 
 // AbandonReplicas permanently stops the replicas that matches selects. Their rows can then be the base of a new
@@ -31,10 +36,10 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 		var remaining []*replica
 		for _, r := range h.replicaTable.ordered {
 			switch {
-			case r.retirement != nil || r.isAbandoned():
+			case r.isAbandonedOrRetiring():
 			case !matches(r.descriptor):
 				remaining = append(remaining, r)
-			case r.isStopped && !r.isContradicted():
+			case r.lifecycle == stateSuspended:
 				return struct{}{}, fmt.Errorf("the replica of group %d is being replaced; repeat the command", r.groupID)
 			default:
 				r.markContradicted(abandonmentReason)
@@ -71,7 +76,7 @@ func (h *Host) ApplyAbandonedLog(groupID uint64) (isDone bool, err error) {
 	return callOnLoop(h, func() (bool, error) {
 		r := h.replicaTable.byGroupID[groupID]
 		switch {
-		case r == nil || !r.isAbandoned() || r.retirement != nil || r.isDiverged:
+		case r == nil || r.lifecycle != stateAbandoned || r.isDiverged:
 			return false, fmt.Errorf("the store has no usable abandoned replica of group %d", groupID)
 		case r.isApplying || r.pendingWriteCount > 0 || len(r.committedEntries) > 0:
 			return false, nil
@@ -105,11 +110,11 @@ func (h *Host) deleteStoppedReplicas(successor *Descriptor) error {
 	for {
 		isPending, err := callOnLoop(h, func() (isPending bool, err error) {
 			for _, r := range h.replicaTable.ordered {
-				if r.retirement == nil && !r.isAbandoned() || !r.descriptor.Overlaps(successor) || !r.isSupersededBy(successor) {
+				if !r.isAbandonedOrRetiring() || !r.descriptor.Overlaps(successor) || !r.isSupersededBy(successor) {
 					continue
 				}
 				r.retireIfSuperseded(successor)
-				r.stop(r.deleteRows)
+				r.stop(stateRetiring, r.deleteRows)
 				isPending = true
 			}
 			return isPending, nil

@@ -30,7 +30,7 @@ func getPosition(entry *raftpb.Entry) logPosition {
 // startApply hands the next committed entries to a worker. A host command changes state of the
 // event loop, so it is applied here, between two tasks; then startApply returns true.
 func (r *replica) startApply() bool {
-	if r.isApplying || r.isDiverged || len(r.committedEntries) == 0 {
+	if r.isApplying || len(r.committedEntries) == 0 || !r.may(canApply) {
 		return false
 	}
 	if r.canDeferApply() {

@@ -50,7 +50,7 @@ func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *p
 func (r *replica) commitAwaitedEntries() {
 	for _, waiter := range r.applyWaiters {
 		position := decodePosition(waiter.position)
-		if r.node == nil || r.role != raft.StateFollower || position.index <= r.hardState.commit || position.term != r.hardState.term {
+		if !r.may(canVote) || r.role != raft.StateFollower || position.index <= r.hardState.commit || position.term != r.hardState.term {
 			continue
 		}
 		if r.log.contains(position) && r.log.getHistoryDigest(position.index) == waiter.position.HistoryDigest {

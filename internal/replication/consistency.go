@@ -185,7 +185,7 @@ func (r *replica) broadcastResult(descriptor *Descriptor, digests map[uint64]str
 func (r *replica) deliver(toReplicaID uint64, message *pb.Message) {
 	if toReplicaID != r.id {
 		r.send(toReplicaID, message)
-	} else if !r.isStopped {
+	} else if r.may(canRespond) {
 		message.FromReplicaId = r.id
 		r.handleMessage(message)
 	}
@@ -239,7 +239,7 @@ func (r *replica) applyComparison(checksum *localChecksum) {
 		switch {
 		case !checksum.descriptor.ContainsKey(owner.startKey):
 			return
-		case owner.isStopped:
+		case !owner.may(canRespond):
 		case bytes.Equal(checksum.digest, checksum.majorityDigest):
 			owner.markCompared()
 		default:
@@ -268,7 +268,7 @@ func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 
 // requestMajorityDigest repeats a result that has no majority digest to one member, which depends on attemptNumber.
 func (r *replica) requestMajorityDigest(attemptNumber uint64) {
-	if c := r.checksum; c != nil && !c.isRunning() && !c.hasMajorityDigest() && !r.isStopped {
+	if c := r.checksum; c != nil && !c.isRunning() && !c.hasMajorityDigest() && r.may(canRespond) {
 		members := r.descriptor.Replicas
 		r.send(members[attemptNumber%uint64(len(members))].ReplicaId, c.makeResult())
 	}

@@ -101,7 +101,7 @@ func (r *replica) handleLeaderConflict(reason string) {
 		return
 	}
 	r.isCommitTermUnknown = false
-	r.stop(func() {
+	r.stop(stateSuspended, func() {
 		r.election = election.NewMachine(r.id, newRandomID(), r.descriptor)
 		r.resume()
 	})
@@ -156,10 +156,12 @@ func (r *replica) markContradicted(reason string) {
 
 func (r *replica) stopAsContradicted(reason string) {
 	r.contradiction = reason
+	state := stateAbandoned
 	if !r.isAbandoned() {
+		state = stateContradicted
 		r.getLogger().Error("a leader contradicts committed entries; the replica keeps its rows and stops", "reason", reason)
 		r.host.hasContradictedReplica.Store(true)
 	}
-	r.stop(nil)
+	r.stop(state, nil)
 	r.publishStatus()
 }

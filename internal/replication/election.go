@@ -90,7 +90,7 @@ func (r *replica) postponeCampaign() {
 
 func (r *replica) campaign() {
 	r.successorNodeID = 0
-	if r.isDiverged || r.descriptor.FindReplica(r.id).Role == pb.Role_ROLE_LEARNER {
+	if !r.may(canCampaign) || r.descriptor.FindReplica(r.id).Role == pb.Role_ROLE_LEARNER {
 		r.probeMembers()
 	} else {
 		failStoreOnError(r.node.Campaign())

@@ -197,7 +197,7 @@ func (r *replica) expediteCampaign() {
 
 func (h *Host) tickUrgentCampaigns() {
 	for r := range h.urgentReplicas {
-		if !r.isCampaignUrgent || !r.isActive() || r.node == nil {
+		if !r.isCampaignUrgent || !r.isActive() || !r.may(canVote) {
 			r.isCampaignUrgent = false
 			delete(h.urgentReplicas, r)
 		}

@@ -37,7 +37,7 @@ func (r *replica) handleForkPollResponse(nodeID uint32, response *pb.Message) {
 	descriptor := response.GroupDescriptor
 	isSameGroup := descriptor.GetGroupId() == r.groupID && descriptor.ClusterId == r.descriptor.ClusterId &&
 		GetIncarnation(descriptor.Generation) == GetIncarnation(r.descriptor.Generation)
-	if !isSameGroup || r.isStopped || r.leaderID != 0 {
+	if !isSameGroup || !r.may(canRespond) || r.leaderID != 0 {
 		return
 	}
 	r.forkPoll.nodeIDs = appendVoterNodeIDs(r.forkPoll.nodeIDs, descriptor)

@@ -78,7 +78,7 @@ func (r *replica) tickLeader() bool {
 		return true
 	}
 	r.proposeConfirmation()
-	if l.needsNewTerm || r.isDiverged || r.historyPoll != nil || r.host.declinesLeadership() {
+	if l.needsNewTerm || !r.may(canLead) || r.host.declinesLeadership() {
 		r.transferToSuccessor()
 		isWaiting = true
 	}

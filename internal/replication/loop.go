@@ -239,7 +239,7 @@ func (h *Host) sweepReplicas() {
 		if !r.election.IsConfirmed() {
 			unconfirmedCount++
 		}
-		if !r.isVerified() {
+		if !r.listOpenChecks().isVerified() {
 			unverifiedCount++
 		}
 	}

@@ -34,7 +34,7 @@ func (r *replica) applyCellChange(entry *raftpb.Entry, cellID uint32) {
 func (r *replica) reconcileMembership() {
 	l := r.leader
 	// Raft refuses a configuration change until the entries of earlier terms are applied.
-	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term || !r.isVerified() {
+	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term || !r.may(canServe) {
 		return
 	}
 	var next *pb.Reconfiguration

@@ -97,9 +97,9 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 		return
 	}
 	r := h.replicaTable.byGroupID[message.GroupId]
-	isMember := r != nil && r.retirement == nil
+	isMember := r != nil && r.lifecycle != stateRetiring
 	if isMember && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
-		if !r.isStopped {
+		if r.may(canRespond) {
 			r.rememberNode(message.FromReplicaId, nodeID)
 			r.handleMessage(message)
 		}
@@ -157,7 +157,7 @@ func (h *Host) expireEarlyMessages() {
 func (r *replica) handleMessage(message *pb.Message) {
 	switch message.Kind {
 	case pb.MessageKind_KIND_RAFT:
-		if r.node != nil {
+		if r.may(canVote) {
 			r.handleRaftMessage(message)
 		}
 	case pb.MessageKind_KIND_PROBE:
@@ -241,7 +241,7 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		r.handleVoteResponse(message)
 		return
 	case raftpb.MsgTimeoutNow:
-		if r.isDiverged {
+		if !r.may(canCampaign) {
 			return
 		}
 		isSteady = false

@@ -135,7 +135,7 @@ func (h *Host) hasReplacedWitnesses() bool {
 	return len(following) > proof.RunningWitnessCount && !slices.ContainsFunc(h.replicaTable.ordered, func(r *replica) bool {
 		voterNodeIDs := appendVoterNodeIDs(slices.Clone(r.forkPoll.nodeIDs), r.descriptor)
 		followingNodeIDs := slices.DeleteFunc(voterNodeIDs, func(nodeID uint32) bool { return !isPinned(following, nodeID) })
-		return !r.isStopped && len(followingNodeIDs) <= proof.RunningWitnessCount
+		return r.may(canRespond) && len(followingNodeIDs) <= proof.RunningWitnessCount
 	})
 }
 

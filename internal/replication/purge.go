@@ -46,7 +46,7 @@ func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, e
 	for _, r := range h.replicaTable.ordered {
 		commitIndex, hasLeader := commitIndexes[r.groupID]
 		switch reason := r.findUnreadyReason(); {
-		case r.retirement != nil:
+		case r.lifecycle == stateRetiring:
 			return nil, fmt.Errorf("the removed replica of group %016x keeps its rows until a quorum of its successors holds them", r.groupID)
 		case reason != pb.UnreadyReplicas_NONE:
 			return nil, fmt.Errorf("the replica of group %016x is %s", r.groupID, reason)

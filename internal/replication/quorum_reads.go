@@ -103,7 +103,7 @@ func (r *replica) startQuorumReads() {
 	})
 	switch {
 	case len(reads) == 0:
-	case r.node == nil || !r.election.IsConfirmed() || !r.isVerified():
+	case !r.may(canVote) || !r.may(canServe) || !r.election.IsConfirmed():
 		failRequests(reads, r.makeNotLeaderError())
 	case r.quorumReadCount >= maxQueuedRequests:
 		failRequests(reads, ErrOverloaded)

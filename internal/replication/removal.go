@@ -21,7 +21,7 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	switch {
 	case r.isAbandoned() && descriptor != nil && descriptor.ClusterId == r.descriptor.ClusterId:
 		r.retireIfSuperseded(descriptor)
-	case descriptor.GetGeneration() <= r.descriptor.Generation || r.isStopped:
+	case descriptor.GetGeneration() <= r.descriptor.Generation || !r.may(canRespond):
 	case descriptor.ClusterId != r.descriptor.ClusterId:
 	case descriptor.HasRemoved(r.id):
 		r.retire(descriptor)

@@ -22,11 +22,7 @@ const (
 )
 
 // replica is the local member of one group. Except for the first block of fields, it belongs to
-// the event loop.
-//
-// It is in one of three states. Recovering: it polls its peers' terms and has no RawNode yet.
-// Running: node is set. Frozen: it has no RawNode and ignores messages, because its rows are being
-// replaced or deleted, or because it is contradicted.
+// the event loop. stateTable defines what it may do.
 type replica struct {
 	host     *Host
 	groupID  uint64
@@ -46,7 +42,8 @@ type replica struct {
 
 	node     *raft.RawNode
 	election *election.Machine
-	isStopped bool
+	// lifecycle is stateRunning or a stopped state.
+	lifecycle replicaState
 	// onIdle runs once a stopped replica has no write or apply task in progress.
 	onIdle func()
 	// retirement is set while the replica is stopped because it was removed.
@@ -107,7 +104,7 @@ type replica struct {
 	isDirty, isAwake bool
 }
 
-// newReplica returns a recovering replica without a state machine.
+// newReplica returns a polling replica without a state machine.
 func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied *pb.LogPosition, log *raftLog) (*replica, error) {
 	for _, member := range descriptor.Replicas {
 		if member.StoreId == h.store.id {
@@ -157,8 +154,9 @@ func (r *replica) startNode() {
 	r.markDirty()
 }
 
-// stop stops the replica, and calls onIdle once nothing else reads or writes its keys.
-func (r *replica) stop(onIdle func()) {
+// stop puts the replica into a stopped state, and calls onIdle once nothing else reads or writes its keys.
+func (r *replica) stop(state replicaState, onIdle func()) {
+	failStoreOnError(r.lifecycle.changeTo(state))
 	r.published.Store(nil)
 	if r.election.IsConfirmed() {
 		r.host.confirmedSpans.recordSpan(r.descriptor) // A snapshot or a removal can skip splits.
@@ -166,7 +164,7 @@ func (r *replica) stop(onIdle func()) {
 	if r.leader != nil {
 		r.broadcastStepDown()
 	}
-	r.isStopped, r.onIdle = true, onIdle
+	r.onIdle = onIdle
 	r.node = nil
 	r.leader = nil
 	r.committedEntries = nil
@@ -177,8 +175,8 @@ func (r *replica) stop(onIdle func()) {
 }
 
 func (r *replica) resume() {
-	r.isStopped = false
-	if !r.election.IsPolling() {
+	failStoreOnError(r.lifecycle.changeTo(stateRunning))
+	if r.may(canVote) {
 		r.startNode()
 		r.probeMembers()
 	} else {
@@ -224,19 +222,19 @@ func (r *replica) processInput() {
 
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
-	if !r.isStopped {
+	if r.may(canRespond) {
 		r.tickVerification()
 		r.tickForkPoll()
 	}
 	switch {
-	case r.retirement != nil:
+	case r.lifecycle == stateRetiring:
 		if r.isRetryDue() {
 			r.pollSuccessors()
 		}
 		return true
-	case r.isStopped:
+	case !r.may(canRespond):
 		return false
-	case r.election.IsPolling():
+	case !r.may(canVote):
 		if r.isRetryDue() {
 			r.pollTerms()
 		}
@@ -254,7 +252,7 @@ func (r *replica) tick() bool {
 		isWaiting = r.tickFollower()
 	}
 	r.trimLog()
-	return isWaiting || needsRepair || !r.isVerified() || r.isUncomparedCopy || r.hasRequests()
+	return isWaiting || needsRepair || !r.may(canServe) || r.isUncomparedCopy || r.hasRequests()
 }
 
 func (r *replica) isRetryDue() bool {
@@ -285,7 +283,7 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 				r.wake()
 			}
 		}
-	case r.node != nil && r.leaderNodeID == nodeID:
+	case r.may(canVote) && r.leaderNodeID == nodeID:
 		r.forgetLeader()
 	}
 }
@@ -297,8 +295,8 @@ func (r *replica) handlePeerReturn(nodeID uint32) {
 			r.requestHistory(member)
 		}
 		switch {
-		case member.NodeId != nodeID || r.isStopped:
-		case r.election.IsPolling():
+		case member.NodeId != nodeID || !r.may(canRespond):
+		case !r.may(canVote):
 			r.pollMember(member)
 		case r.leader != nil:
 			r.resynchronizeFollower(member.ReplicaId)

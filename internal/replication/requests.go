@@ -131,12 +131,12 @@ func (r *replica) dispatchRequests() {
 	}
 	requests := r.queuedRequests
 	r.queuedRequests = nil
-	if r.leader == nil || r.isDiverged {
+	if r.leader == nil || !r.may(canCampaign) {
 		r.suspectLeader()
 		failRequests(requests, r.makeNotLeaderError())
 		return
 	}
-	if !r.isVerified() {
+	if !r.may(canServe) {
 		requests = r.rejectAllButChecks(requests)
 	}
 	var reads []func(error)

@@ -36,7 +36,7 @@ func (r *replica) isSupersededBy(descriptor *Descriptor) bool {
 
 // retireIfSuperseded starts the retirement of r if descriptor was recovered in its place.
 func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
-	if r.retirement != nil || r.isStopped && !r.isAbandoned() || !r.isSupersededBy(descriptor) {
+	if r.lifecycle != stateRunning && r.lifecycle != stateAbandoned || !r.isSupersededBy(descriptor) {
 		return
 	}
 	// The tombstone removes no replica: if r has missed a split, its group may still serve other keys.
@@ -144,7 +144,7 @@ func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 		switch r := h.replicaTable.byGroupID[groupID]; {
 		case r == nil:
 			return nil, ErrGroupNotFound
-		case r.isDiverged || r.isContradicted() && !r.isAbandoned():
+		case r.isDiverged || r.lifecycle == stateContradicted:
 			return nil, fmt.Errorf("the replica of group %d has diverged or is contradicted", groupID)
 		default:
 			return r.descriptor, nil

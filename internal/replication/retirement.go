@@ -43,7 +43,7 @@ type retirement struct {
 func (r *replica) retire(descriptor *Descriptor) {
 	r.getLogger().Info("replica was removed; keeping its rows until a quorum of its successors holds them",
 		"generation", descriptor.Generation, "voter_node_ids", descriptor.VoterNodeIDs())
-	r.stop(nil)
+	r.stop(stateRetiring, nil)
 	r.host.tombstones[r.groupID] = descriptor
 	r.retirement = &retirement{key: r.startKey, successor: descriptor}
 	r.retirement.addNodes(r.descriptor)
@@ -103,7 +103,7 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 		if recent := response.TermHistory.GetPositions(); len(recent) > 0 && request.Index != 0 && request.Index <= recent[len(recent)/2].Index {
 			response.TermHistory = r.log.prependTermArchive(response.TermHistory)
 		}
-		if isHolder && !r.isStopped && r.leaderID != 0 {
+		if isHolder && r.may(canRespond) && r.leaderID != 0 {
 			response.History = r.log.encodePosition(r.hardState.commit)
 		}
 	}
@@ -128,7 +128,7 @@ func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) boo
 
 func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	r, descriptor := h.replicaTable.byGroupID[response.GroupId], response.GroupDescriptor
-	if r != nil && r.retirement == nil {
+	if r != nil && r.lifecycle != stateRetiring {
 		r.handleForkPollResponse(nodeID, response)
 		return
 	}
@@ -160,7 +160,7 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 		return
 	}
 	if len(descriptor.EndKey) == 0 || !r.descriptor.ContainsKey(descriptor.EndKey) {
-		r.stop(r.deleteRows)
+		r.stop(stateRetiring, r.deleteRows)
 		return
 	}
 	r.retirement = &retirement{key: bytes.Clone(descriptor.EndKey), nodeIDs: t.nodeIDs}
@@ -178,6 +178,7 @@ func (r *replica) deleteRows() {
 	failStoreOnError(h.store.commit(batch, pebble.NoSync))
 	h.config.Observer.ObserveDeletion(r.groupID)
 	h.replicaTable.remove(r)
+	failStoreOnError(r.lifecycle.changeTo(stateDeleted))
 	r.retirement = nil
 	r.getLogger().Info("deleted the rows of a removed replica")
 }

@@ -132,7 +132,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	case r.id != offer.ToReplicaId:
 		r.learnDescriptor(descriptor)
 		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
-	case r.isStopped:
+	case !r.may(canRespond):
 		return errors.New("replica is contradicted, or is being replaced or deleted")
 	case !r.checkSnapshotOffer(session.nodeID, offer):
 		return errors.New("snapshot contradicts committed entries of the replica")
@@ -276,7 +276,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	isNew := r == nil
 	if isNew {
-		// It starts as a recovering replica: the store may have held it before a rollback.
+		// It starts as a polling replica: the store may have held it before a rollback.
 		var err error
 		r, err = h.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
@@ -284,7 +284,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
-	r.stop(func() {
+	r.stop(stateSuspended, func() {
 		if err := r.validateSnapshotIndex(applied.index); err != nil && !isNew {
 			r.resume() // its last apply task has overtaken the snapshot
 			plans <- installPlan{err: err}

@@ -62,7 +62,7 @@ func (h *Host) startQueuedSnapshots() {
 	for len(h.snapshotQueue) > 0 && h.sendingSnapshotCount < maxSendingSnapshots {
 		r, recipient := h.snapshotQueue[0].replica, h.snapshotQueue[0].recipient
 		h.snapshotQueue = h.snapshotQueue[1:]
-		if r.isStopped || !r.isVerified() || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
+		if !r.may(canServe) || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
 			delete(r.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}

@@ -86,7 +86,7 @@ func (r *replica) storeStatus() {
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(), IsAbandoned: r.isAbandoned(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
-		IsVerified: r.isVerified(), LastIndex: r.log.lastIndex(), LastTerm: r.log.findTerm(r.log.lastIndex()),
+		IsVerified: r.listOpenChecks().isVerified(), LastIndex: r.log.lastIndex(), LastTerm: r.log.findTerm(r.log.lastIndex()),
 	})
 }
 

@@ -46,7 +46,7 @@ func (r *replica) handleTermResponse(response *pb.Message) {
 }
 
 func (r *replica) finishPollIfSafe() {
-	if r.isStopped {
+	if !r.may(canRespond) {
 		return
 	}
 	vote, isFinished := r.election.FinishPoll(r.getLocalState())
@@ -138,7 +138,7 @@ func (h *Host) AttestStore() (int, error) {
 			return 0, err
 		}
 		for _, r := range h.replicaTable.ordered {
-			if r.election.IsConfirmed() || r.isStopped {
+			if r.election.IsConfirmed() || !r.may(canRespond) {
 				continue
 			}
 			attestedCount++

@@ -58,10 +58,6 @@ type historyPoll struct {
 	isAgreeing       map[uint64]bool
 }
 
-func (r *replica) isVerified() bool {
-	return r.historyPoll == nil && !r.needsComparison && !r.isDiverged
-}
-
 func (r *replica) startHistoryPoll() {
 	r.historyPoll = &historyPoll{
 		nonce: newRandomID(), startIndex: r.applied.index,
@@ -96,7 +92,7 @@ func (r *replica) tickVerification() {
 }
 
 func (r *replica) requestHistory(member *pb.Replica) {
-	if poll := r.historyPoll; poll != nil && !r.isStopped && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
+	if poll := r.historyPoll; poll != nil && r.may(canRespond) && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
 		r.send(member.ReplicaId, &pb.Message{
 			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.index, LogTerm: r.applied.term,
 		})

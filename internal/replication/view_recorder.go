@@ -45,7 +45,7 @@ func (r *replica) feedViewRecorders() {
 func (v *viewRecorder) addView(r *replica) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !v.isStopped && !r.isStopped && r.isVerified() && len(v.views) < cap(v.views) {
+	if !v.isStopped && r.may(canServe) && len(v.views) < cap(v.views) {
 		if view, err := r.host.openView(r.descriptor); err == nil {
 			v.views <- view
 			return true

@@ -178,7 +178,7 @@ func (h *Host) recordAbsentPeers() {
 // time out in the same tick.
 func (r *replica) hasWitnessedQuorum() bool {
 	h := r.host
-	return r.node != nil && election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
+	return r.may(canVote) && election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
 		if member.NodeId == h.nodeID {
 			return member.ReplicaId == r.id
 		}
