@@ -14,14 +14,15 @@ import (
 const abandonmentReason = "an operator has accepted a loss of data"
 
 // isAbandoned remains true when an abandoned replica retires.
-func (r *replica) isAbandoned() bool { return r.contradiction == abandonmentReason }
+func (r *replica) isAbandoned() bool { return r.history.contradiction == abandonmentReason }
 
 func (r *replica) isAbandonedOrRetiring() bool {
 	return r.lifecycle == stateAbandoned || r.lifecycle == stateRetiring
 }
 
 // isStoreAbandoned reports whether the store has an abandoned replica, and all its others are abandoned or retiring.
-func (h *Host) isStoreAbandoned() bool {
+func (w *witness) isStoreAbandoned() bool {
+	h := w.host
 	isInUse := func(r *replica) bool { return !r.isAbandonedOrRetiring() }
 	return slices.ContainsFunc(h.replicaTable.ordered, (*replica).isAbandoned) && !slices.ContainsFunc(h.replicaTable.ordered, isInUse)
 }
@@ -30,7 +31,7 @@ func (h *Host) isStoreAbandoned() bool {
 // incarnation, also if they were contradicted or rolled back.
 func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 	_, err := callOnLoop(h, func() (struct{}, error) {
-		if err := h.recordAbandonment(); err != nil {
+		if err := h.witness.recordAbandonment(); err != nil {
 			return struct{}{}, err
 		}
 		var remaining []*replica
@@ -42,15 +43,15 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 			case r.lifecycle == stateSuspended:
 				return struct{}{}, fmt.Errorf("the replica of group %d is being replaced; repeat the command", r.groupID)
 			default:
-				r.markContradicted(abandonmentReason)
+				r.history.markContradicted(abandonmentReason)
 			}
 		}
 		h.hasContradictedReplica.Store(slices.ContainsFunc(remaining, (*replica).isContradicted))
 		if len(remaining) == 0 {
-			h.evidence.forgetRollback()
+			h.witness.evidence.forgetRollback()
 		}
-		if h.isStoreAbandoned() {
-			return struct{}{}, h.attestEvidence() // The operator has accepted whatever the store has lost.
+		if h.witness.isStoreAbandoned() {
+			return struct{}{}, h.witness.attestEvidence() // The operator has accepted whatever the store has lost.
 		}
 		return struct{}{}, nil
 	})
@@ -59,8 +60,9 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 
 // recordAbandonment separates the rollbacks that an operator has accepted from later ones. It precedes the marks of
 // the replicas, so that every copy with a mark has the record.
-func (h *Host) recordAbandonment() error {
-	e := &h.evidence
+func (w *witness) recordAbandonment() error {
+	h := w.host
+	e := &w.evidence
 	e.state.AbandonmentRunId = h.identity.RunId
 	e.state.IsRolledBackAfterAbandonment = false
 	e.needsSync = true // A queued write can hold the previous state.
@@ -78,7 +80,7 @@ func (h *Host) ApplyAbandonedLog(groupID uint64) (isDone bool, err error) {
 		switch {
 		case r == nil || r.lifecycle != stateAbandoned || r.isDiverged:
 			return false, fmt.Errorf("the store has no usable abandoned replica of group %d", groupID)
-		case r.isApplying || r.pendingWriteCount > 0 || len(r.committedEntries) > 0:
+		case r.applier.isApplying || r.pendingWriteCount > 0 || len(r.applier.committedEntries) > 0:
 			return false, nil
 		case r.applied.index == r.log.lastIndex():
 			return true, nil
@@ -96,10 +98,10 @@ func (h *Host) ApplyAbandonedLog(groupID uint64) (isDone bool, err error) {
 				}
 				entry = &raftpb.Entry{Index: entry.Index, Term: entry.Term}
 			}
-			r.committedEntries = append(r.committedEntries, entry)
+			r.applier.committedEntries = append(r.applier.committedEntries, entry)
 		}
 		r.markDirty()
-		return len(r.committedEntries) == 0, nil
+		return len(r.applier.committedEntries) == 0, nil
 	})
 }
 

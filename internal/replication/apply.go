@@ -27,55 +27,75 @@ func getPosition(entry *raftpb.Entry) logPosition {
 	return logPosition{entry.GetIndex(), entry.GetTerm()}
 }
 
+// applier passes the committed entries of a replica to the apply workers, and executes its host commands.
+type applier struct {
+	replica *replica
+	// parentTerms precede the split that has created the replica. They are not stored.
+	parentTerms      []TermStart
+	applyWaiters     []*applyWaiter
+	viewRecorders    []*viewRecorder
+	committedEntries []*raftpb.Entry
+	isApplying       bool
+	lastApplyTick    uint64
+}
+
 // startApply hands the next committed entries to a worker. A host command changes state of the
 // event loop, so it is applied here, between two tasks; then startApply returns true.
-func (r *replica) startApply() bool {
-	if r.isApplying || len(r.committedEntries) == 0 || !r.may(canApply) {
+func (a *applier) startApply() bool {
+	r := a.replica
+	if a.isApplying || len(a.committedEntries) == 0 || !r.may(canApply) {
 		return false
 	}
-	if r.canDeferApply() {
+	if a.canDeferApply() {
 		r.wake()
 		return false
 	}
-	r.lastApplyTick = r.host.tickCount
+	a.lastApplyTick = r.host.tickCount
 	count := 0
-	for count < len(r.committedEntries) && hasApplicationCommands(r.committedEntries[count]) {
+	for count < len(a.committedEntries) && hasApplicationCommands(a.committedEntries[count]) {
 		count++
 	}
-	if len(r.viewRecorders) > 0 {
+	if len(a.viewRecorders) > 0 {
 		count = min(count, 1)
 	}
-	entries := r.committedEntries[:max(count, 1)]
-	if r.committedEntries = r.committedEntries[len(entries):]; len(r.committedEntries) == 0 {
-		r.committedEntries = nil
+	entries := a.committedEntries[:max(count, 1)]
+	if a.committedEntries = a.committedEntries[len(entries):]; len(a.committedEntries) == 0 {
+		a.committedEntries = nil
 	}
 	if count == 0 {
-		r.applyHostCommand(entries[0])
+		a.applyHostCommand(entries[0])
 		return true
 	}
 	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: *r.stateMachine.Load(), entries: entries}
 	task.applied = r.log.encodePosition(entries[count-1].GetIndex())
-	if len(r.proposals) > 0 {
+	if len(r.requests.proposals) > 0 {
 		task.proposals = make([]*proposal, count)
 		for i, entry := range entries {
-			task.proposals[i] = r.takeProposal(entry.GetTerm(), getProposalID(entry.Data))
+			task.proposals[i] = r.requests.takeProposal(entry.GetTerm(), getProposalID(entry.Data))
 		}
 	}
-	r.isApplying, r.isApplyingProposals = true, task.proposals != nil
-	r.host.applyQueues[r.groupID%uint64(len(r.host.applyQueues))].push(task)
+	a.isApplying, r.requests.isApplyingProposals = true, task.proposals != nil
+	r.host.applyPool.applyQueues[r.groupID%uint64(len(r.host.applyPool.applyQueues))].push(task)
 	return false
 }
 
-func (h *Host) runApplyWorker(queue *workQueue[*applyTask]) {
+// applyPool runs the apply workers. All tasks of a group go to one of its queues.
+type applyPool struct {
+	host        *Host
+	applyQueues []*workQueue[*applyTask]
+}
+
+func (w *applyPool) runApplyWorker(queue *workQueue[*applyTask]) {
 	for tasks := queue.takeAll(); len(tasks) > 0; tasks = queue.takeAll() {
 		for _, task := range tasks {
-			h.runApplyTask(task)
+			w.runApplyTask(task)
 		}
 	}
 }
 
-func (h *Host) runApplyTask(task *applyTask) {
-	results, err := h.applyEntries(h.ctx, task)
+func (w *applyPool) runApplyTask(task *applyTask) {
+	h := w.host
+	results, err := w.applyEntries(h.ctx, task)
 	if err != nil {
 		if h.ctx.Err() == nil {
 			h.store.Fail(fmt.Errorf("apply commands of group %d: %w", task.descriptor.GroupId, err))
@@ -88,8 +108,8 @@ func (h *Host) runApplyTask(task *applyTask) {
 	r := task.replica
 	r.appliedIndex.Store(task.entries[len(task.entries)-1].GetIndex())
 	h.inbox.postTask(func() {
-		r.isApplying, r.isApplyingProposals = false, false
-		r.finishApply(task.entries)
+		r.applier.isApplying, r.requests.isApplyingProposals = false, false
+		r.applier.finishApply(task.entries)
 	})
 	for _, p := range task.proposals {
 		if p != nil {
@@ -103,7 +123,8 @@ func (h *Host) runApplyTask(task *applyTask) {
 
 // applyEntries returns the results of the locally proposed commands. The batch is not synced: after
 // a crash the entries are applied again from the log.
-func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any, err error) {
+func (w *applyPool) applyEntries(ctx context.Context, task *applyTask) (results []any, err error) {
+	h := w.host
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -155,10 +176,11 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	return results, nil
 }
 
-func (r *replica) finishApply(entries []*raftpb.Entry) {
+func (a *applier) finishApply(entries []*raftpb.Entry) {
+	r := a.replica
 	r.applied = getPosition(entries[len(entries)-1])
-	r.extendLeadership(entries)
-	r.feedViewRecorders()
+	a.extendLeadership(entries)
+	a.feedViewRecorders()
 	r.markDirty()
 	if r.node != nil {
 		r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
@@ -166,10 +188,11 @@ func (r *replica) finishApply(entries []*raftpb.Entry) {
 	}
 }
 
-func (r *replica) applyHostCommand(entry *raftpb.Entry) {
+func (a *applier) applyHostCommand(entry *raftpb.Entry) {
+	r := a.replica
 	command, proposalID, err := decodeHostCommand(entry)
 	failStoreOnError(err)
-	p := r.takeProposal(entry.GetTerm(), proposalID)
+	p := r.requests.takeProposal(entry.GetTerm(), proposalID)
 	outcome := ErrOutcomeUnknown // if the store fails
 	defer func() {
 		if p != nil {
@@ -179,57 +202,61 @@ func (r *replica) applyHostCommand(entry *raftpb.Entry) {
 		}
 	}()
 	if command.ExpectedGeneration != 0 && command.ExpectedGeneration != r.descriptor.Generation {
-		r.commitHostCommand(entry, r.newHostCommandBatch())
+		a.commitHostCommand(entry, a.newHostCommandBatch())
 		outcome = ErrDescriptorChanged
 		return
 	}
 	switch operation := command.Operation.(type) {
 	case *pb.HostCommand_Split:
-		r.applySplit(entry, operation.Split)
+		a.applySplit(entry, operation.Split)
 	case *pb.HostCommand_Reconfiguration:
-		r.applyReconfiguration(entry, operation.Reconfiguration)
+		a.applyReconfiguration(entry, operation.Reconfiguration)
 	case *pb.HostCommand_SetCellId:
-		r.applyCellChange(entry, operation.SetCellId)
+		a.applyCellChange(entry, operation.SetCellId)
 	case *pb.HostCommand_Confirmation:
-		r.commitHostCommand(entry, r.newHostCommandBatch())
-		r.applyConfirmation(operation.Confirmation)
+		a.commitHostCommand(entry, a.newHostCommandBatch())
+		r.voter.applyConfirmation(operation.Confirmation)
 	case *pb.HostCommand_Marker:
-		r.applyMarker(entry, operation.Marker)
+		a.applyMarker(entry, operation.Marker)
 	case *pb.HostCommand_ChecksumRequest:
-		r.commitHostCommand(entry, r.newHostCommandBatch())
-		r.startChecksum(operation.ChecksumRequest)
+		a.commitHostCommand(entry, a.newHostCommandBatch())
+		r.comparer.startChecksum(operation.ChecksumRequest)
 	default:
 		failStoreOnError(fmt.Errorf("entry %d of group %d has an unknown operation", entry.GetIndex(), r.groupID))
 	}
 	outcome = nil
 }
 
-func (r *replica) newHostCommandBatch() *Batch { return newBatch(r.host.store.database, r.descriptor) }
+func (a *applier) newHostCommandBatch() *Batch {
+	return newBatch(a.replica.host.store.database, a.replica.descriptor)
+}
 
 // commitHostCommand commits batch atomically with the applied position of entry and, if it is a
 // new one, with the batch's descriptor.
-func (r *replica) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
+func (a *applier) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
+	r := a.replica
 	if batch.descriptor != r.descriptor {
 		batch.setMessage(makeStateKey(r.groupID, suffixDescriptor), batch.descriptor)
 	}
-	batch.setMessage(makeStateKey(r.groupID, suffixApplied), r.encodeHostCommandPosition(entry))
+	batch.setMessage(makeStateKey(r.groupID, suffixApplied), a.encodeHostCommandPosition(entry))
 	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
 	r.changeDigests.advance(entry.GetIndex())
 	r.descriptor = batch.descriptor
 	r.appliedIndex.Store(entry.GetIndex())
-	r.finishApply([]*raftpb.Entry{entry})
+	a.finishApply([]*raftpb.Entry{entry})
 }
 
 // encodeHostCommandPosition returns the applied position after entry, which changes no rows.
-func (r *replica) encodeHostCommandPosition(entry *raftpb.Entry) *pb.LogPosition {
+func (a *applier) encodeHostCommandPosition(entry *raftpb.Entry) *pb.LogPosition {
+	r := a.replica
 	position := r.log.encodePosition(entry.GetIndex())
 	position.ChangeDigest = r.changeDigests.getLatest().Value
 	return position
 }
 
 // makeNextDescriptor returns a copy of the descriptor in the generation that entry produces.
-func (r *replica) makeNextDescriptor(entry *raftpb.Entry) *Descriptor {
-	descriptor := r.descriptor.CloneVT()
+func (a *applier) makeNextDescriptor(entry *raftpb.Entry) *Descriptor {
+	descriptor := a.replica.descriptor.CloneVT()
 	descriptor.Generation++
 	descriptor.EntryIndex, descriptor.EntryTerm = entry.GetIndex(), entry.GetTerm()
 	return descriptor

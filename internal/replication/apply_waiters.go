@@ -29,7 +29,7 @@ func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *p
 	}
 	waiter := &applyWaiter{position: position, applied: make(chan struct{})}
 	h.inbox.postTask(func() {
-		r.applyWaiters = append(r.applyWaiters, waiter)
+		r.applier.applyWaiters = append(r.applier.applyWaiters, waiter)
 		r.markDirty()
 	})
 	select {
@@ -39,7 +39,7 @@ func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *p
 		return ErrClosed
 	case <-ctx.Done():
 		h.inbox.postTask(func() {
-			r.applyWaiters = slices.DeleteFunc(r.applyWaiters, func(other *applyWaiter) bool { return other == waiter })
+			r.applier.applyWaiters = slices.DeleteFunc(r.applier.applyWaiters, func(other *applyWaiter) bool { return other == waiter })
 		})
 		return ctx.Err()
 	}
@@ -47,22 +47,23 @@ func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *p
 
 // commitAwaitedEntries spares a follower the wait for its leader's next message. An entry that another replica has
 // applied is committed. The history digest shows that the local log has the same entry, and that the position is undamaged.
-func (r *replica) commitAwaitedEntries() {
-	for _, waiter := range r.applyWaiters {
+func (a *applier) commitAwaitedEntries() {
+	r := a.replica
+	for _, waiter := range a.applyWaiters {
 		position := decodePosition(waiter.position)
 		if !r.may(canVote) || r.role != raft.StateFollower || position.index <= r.hardState.commit || position.term != r.hardState.term {
 			continue
 		}
 		if r.log.contains(position) && r.log.getHistoryDigest(position.index) == waiter.position.HistoryDigest {
-			r.isCommitTermUnknown = true
+			r.history.isCommitTermUnknown = true
 			r.stepLocalHeartbeat(r.leaderID, position.index, []byte(localHeartbeatContext)...)
 		}
 	}
 }
 
-func (r *replica) completeApplyWaiters() {
-	r.applyWaiters = slices.DeleteFunc(r.applyWaiters, func(waiter *applyWaiter) bool {
-		if waiter.position.Index > r.applied.index {
+func (a *applier) completeApplyWaiters() {
+	a.applyWaiters = slices.DeleteFunc(a.applyWaiters, func(waiter *applyWaiter) bool {
+		if waiter.position.Index > a.replica.applied.index {
 			return false
 		}
 		close(waiter.applied)

@@ -41,12 +41,14 @@ func (h *Host) Bootstrap(ctx context.Context, spec BootstrapSpec) error {
 		return nil
 	}
 	for {
-		descriptor, hasExisted, err := h.surveyMembers(ctx, spec)
+		descriptor, hasExisted, err := h.groups.surveyMembers(ctx, spec)
 		if hasExisted {
 			return nil
 		}
 		if err == nil {
-			_, err = callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.createFirstGroup(descriptor, spec.WriteInitialRows) })
+			_, err = callOnLoop(h, func() (struct{}, error) {
+				return struct{}{}, h.groups.createFirstGroup(descriptor, spec.WriteInitialRows)
+			})
 			return err
 		}
 		select {
@@ -60,8 +62,9 @@ func (h *Host) Bootstrap(ctx context.Context, spec BootstrapSpec) error {
 }
 
 // surveyMembers asks every member for its store's identity and history.
-func (h *Host) surveyMembers(ctx context.Context, spec BootstrapSpec) (descriptor *Descriptor, hasExisted bool, err error) {
-	if hasExisted, err = callOnLoop(h, func() (bool, error) { return h.hasHeldGroup(), nil }); hasExisted || err != nil {
+func (g *groupLoader) surveyMembers(ctx context.Context, spec BootstrapSpec) (descriptor *Descriptor, hasExisted bool, err error) {
+	h := g.host
+	if hasExisted, err = callOnLoop(h, func() (bool, error) { return g.hasHeldGroup(), nil }); hasExisted || err != nil {
 		return nil, hasExisted, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapCallTimeout)
@@ -82,32 +85,33 @@ func (h *Host) surveyMembers(ctx context.Context, spec BootstrapSpec) (descripto
 		descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{
 			ReplicaId: uint64(i) + 1, NodeId: member.NodeID, StoreId: responses[i].GetSender().GetStoreId(), Site: uint32(member.Site),
 		})
-		h.inbox.postTask(func() { h.observePeer(member.NodeID, responses[i].GetSender()) })
+		h.inbox.postTask(func() { h.peerTable.observePeer(member.NodeID, responses[i].GetSender()) })
 	}
 	return descriptor, hasExisted, errors.Join(callErrors...)
 }
 
-func (h *Host) handleBootstrapRequest(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
+func (g *groupLoader) handleBootstrapRequest(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
+	h := g.host
 	if err := h.checkSender(request.Sender); err != nil {
 		return nil, err
 	}
 	return callOnLoop(h, func() (*pb.BootstrapResponse, error) {
 		// Recording the caller's run ID rejects the snapshots that its earlier runs have in flight.
-		h.observePeer(rpc.PeerFromContext(ctx), request.Sender)
-		return &pb.BootstrapResponse{Sender: h.identity, HasHeldGroup: h.hasHeldGroup()}, nil
+		h.peerTable.observePeer(rpc.PeerFromContext(ctx), request.Sender)
+		return &pb.BootstrapResponse{Sender: h.identity, HasHeldGroup: g.hasHeldGroup()}, nil
 	})
 }
 
 // hasHeldGroup reports whether the store has held any group; all descend from the first.
-func (h *Host) hasHeldGroup() bool {
-	return h.hasAnyReplicaState() || h.store.HasQuarantine()
+func (g *groupLoader) hasHeldGroup() bool {
+	return g.hasAnyReplicaState() || g.host.store.HasQuarantine()
 }
 
-func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*Batch) error) error {
-	if h.hasHeldGroup() {
+func (g *groupLoader) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*Batch) error) error {
+	if g.hasHeldGroup() {
 		return nil
 	}
-	batch := newBatch(h.store.database, descriptor)
+	batch := newBatch(g.host.store.database, descriptor)
 	batch.index = initialIndex
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
@@ -115,15 +119,16 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}
-	h.startCreatedGroup(batch, initialChangeDigest).getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
+	g.startCreatedGroup(batch, initialChangeDigest).getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
 	return nil
 }
 
 // startCreatedGroup commits batch with the initial state of its descriptor's group, whose first replica is local and leads.
-func (h *Host) startCreatedGroup(batch *Batch, changeDigest uint64) *replica {
+func (g *groupLoader) startCreatedGroup(batch *Batch, changeDigest uint64) *replica {
+	h := g.host
 	descriptor := batch.descriptor
 	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest, ChangeDigest: changeDigest})
+	r := g.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest, ChangeDigest: changeDigest})
 	failStoreOnError(h.store.commit(batch, pebble.Sync))
 	h.config.Observer.ObserveCreation(descriptor, initialIndex)
 	r.startNewGroup(leaderID, true)

@@ -28,17 +28,19 @@ func (p logPosition) compare(other logPosition) int {
 	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
 }
 
-func (r *replica) recordLongerLog(response *pb.Message) {
+func (c *campaigner) recordLongerLog(response *pb.Message) {
+	r := c.replica
 	last := logPosition{response.Index, response.LogTerm}
-	if last.isAheadOf(r.log.lastPosition()) && !r.longerLog.last.isAheadOf(last) {
-		r.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
+	if last.isAheadOf(r.log.lastPosition()) && !c.longerLog.last.isAheadOf(last) {
+		c.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
 	}
 }
 
 // deferCampaign reports whether a campaign that is due waits for another tick.
-func (r *replica) deferCampaign() bool {
-	longer := &r.longerLog
-	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.isPeerSilent(longer.nodeID) || !longer.last.isAheadOf(r.log.lastPosition()) {
+func (c *campaigner) deferCampaign() bool {
+	r := c.replica
+	longer := &c.longerLog
+	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.peerTable.isPeerSilent(longer.nodeID) || !longer.last.isAheadOf(r.log.lastPosition()) {
 		return false
 	}
 	longer.remainingTicks--

@@ -18,15 +18,15 @@ type catchUpBudget struct {
 }
 
 // admitCatchUp reports whether a leader may now read byteCount bytes of applied entries from the store.
-func (h *Host) admitCatchUp(byteCount int) bool {
-	budget := &h.catchUpBudget
+func (l *eventLoop) admitCatchUp(byteCount int) bool {
+	budget := &l.catchUpBudget
 	if time.Since(budget.intervalStart) >= catchUpInterval {
 		*budget = catchUpBudget{intervalStart: time.Now()}
 	}
-	if budget.usedBytes >= idleCatchUpBytes || budget.usedBytes >= catchUpBytes && h.busyReplicaCount > 0 {
+	if budget.usedBytes >= idleCatchUpBytes || budget.usedBytes >= catchUpBytes && l.busyReplicaCount > 0 {
 		return false
 	}
 	budget.usedBytes += byteCount
-	h.metrics.catchUpBytes.Add(float64(byteCount))
+	l.host.metrics.catchUpBytes.Add(float64(byteCount))
 	return true
 }

@@ -73,12 +73,12 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	descriptor, checkID := status.Descriptor, newRandomID()
 	results := make(chan checksumResult, 2*len(descriptor.Replicas))
 	h.inbox.postTask(func() {
-		if r.checksumResults == nil {
-			r.checksumResults = map[uint64]chan<- checksumResult{}
+		if r.comparer.checksumResults == nil {
+			r.comparer.checksumResults = map[uint64]chan<- checksumResult{}
 		}
-		r.checksumResults[checkID] = results
+		r.comparer.checksumResults[checkID] = results
 	})
-	defer h.inbox.postTask(func() { delete(r.checksumResults, checkID) })
+	defer h.inbox.postTask(func() { delete(r.comparer.checksumResults, checkID) })
 	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id, StartsHistoryDigest: true}
 	// The command expects no generation, because a replica with a wrong descriptor would skip it.
 	command := &pb.HostCommand{Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
@@ -88,10 +88,10 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	if current, _ := r.getStatus(); current.Descriptor.GetGeneration() != descriptor.Generation {
 		return ConsistencyReport{}, ErrDescriptorChanged
 	}
-	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
+	digests, index := r.comparer.collectChecksums(ctx, descriptor, checkID, results)
 	for _, digest := range digests {
 		if election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
-			return r.broadcastResult(descriptor, digests, digest, checkID, index), nil
+			return r.comparer.broadcastResult(descriptor, digests, digest, checkID, index), nil
 		}
 	}
 	return ConsistencyReport{}, fmt.Errorf("no majority of group %d agrees at index %d: %d of %d replicas reported",
@@ -102,15 +102,16 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 type replicaRun struct{ replicaID, runID uint64 }
 
 // listLiveRuns runs outside the event loop, and returns nil if the host is closed.
-func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
+func (s *checkScheduler) listLiveRuns(descriptor *Descriptor) []replicaRun {
+	h := s.host
 	runs, _ := callOnLoop(h, func() (runs []replicaRun, _ error) {
 		for _, member := range descriptor.Replicas {
 			switch {
-			case !h.isMemberLive(member):
+			case !h.peerTable.isMemberLive(member):
 			case member.NodeId == h.nodeID:
 				runs = append(runs, replicaRun{member.ReplicaId, h.identity.RunId})
 			default:
-				runs = append(runs, replicaRun{member.ReplicaId, h.peers[member.NodeId].runID})
+				runs = append(runs, replicaRun{member.ReplicaId, h.peerTable.peers[member.NodeId].runID})
 			}
 		}
 		return runs, nil
@@ -122,16 +123,17 @@ func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
 // long again, because a replica that skips the request through a snapshot never reports. Until then it waits
 // only for replicas that are live and have not restarted, because a restart discards a running checksum.
 // It runs outside the event loop.
-func (r *replica) collectChecksums(
+func (m *comparer) collectChecksums(
 	ctx context.Context, descriptor *Descriptor, checkID uint64, results <-chan checksumResult,
 ) (digests map[uint64]string, index uint64) {
+	r := m.replica
 	h := r.host
 	retryTicker := time.NewTicker(retryTicks * tickInterval)
 	defer retryTicker.Stop()
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
-	initialRuns := h.listLiveRuns(descriptor)
+	initialRuns := h.checks.listLiveRuns(descriptor)
 	awaitedRuns := initialRuns
 	for slices.ContainsFunc(awaitedRuns, func(run replicaRun) bool { return digests[run.replicaID] == "" }) {
 		select {
@@ -142,7 +144,7 @@ func (r *replica) collectChecksums(
 			}
 		case <-retryTicker.C:
 			if graceEnd == nil {
-				awaitedRuns = slices.DeleteFunc(h.listLiveRuns(descriptor), func(run replicaRun) bool { return !slices.Contains(initialRuns, run) })
+				awaitedRuns = slices.DeleteFunc(h.checks.listLiveRuns(descriptor), func(run replicaRun) bool { return !slices.Contains(initialRuns, run) })
 			}
 			for _, member := range descriptor.Replicas {
 				if digests[member.ReplicaId] == "" {
@@ -164,7 +166,8 @@ func (r *replica) collectChecksums(
 
 // broadcastResult sends the majority's digest to every replica, also to one that is still computing its own.
 // It runs outside the event loop.
-func (r *replica) broadcastResult(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
+func (m *comparer) broadcastResult(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
+	r := m.replica
 	report := ConsistencyReport{Index: index}
 	for _, member := range descriptor.Replicas {
 		switch digests[member.ReplicaId] {
@@ -191,46 +194,48 @@ func (r *replica) deliver(toReplicaID uint64, message *pb.Message) {
 	}
 }
 
-func (r *replica) startChecksum(request *pb.ChecksumRequest) {
+func (m *comparer) startChecksum(request *pb.ChecksumRequest) {
+	r := m.replica
 	h := r.host
-	if h.runningChecksumCount >= maxRunningChecksums {
+	if h.checks.runningChecksumCount >= maxRunningChecksums {
 		return
 	}
 	view, err := h.openView(r.descriptor)
 	failStoreOnError(err)
 	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.index, descriptor: r.descriptor}
-	r.checksum = checksum
-	h.runningChecksumCount++
+	m.checksum = checksum
+	h.checks.runningChecksumCount++
 	changeDigest := r.changeDigests.getLatest().Value
 	h.goroutines.Go(func() {
 		defer view.Close()
-		digest, err := h.computeDigest(view, changeDigest)
+		digest, err := h.checks.computeDigest(view, changeDigest)
 		h.inbox.postTask(func() {
-			h.runningChecksumCount--
+			h.checks.runningChecksumCount--
 			if err == nil { // otherwise the store has failed or is closing
 				checksum.digest = digest
 				r.deliver(request.RequesterReplicaId, checksum.makeResult())
-				r.applyComparison(checksum)
+				m.applyComparison(checksum)
 			}
 		})
 	})
 }
 
-func (r *replica) reportChecksum(toReplicaID, checkID uint64) {
-	if c := r.checksum; c != nil && c.checkID == checkID && !c.isRunning() {
-		r.send(toReplicaID, c.makeResult())
+func (m *comparer) reportChecksum(toReplicaID, checkID uint64) {
+	if c := m.checksum; c != nil && c.checkID == checkID && !c.isRunning() {
+		m.replica.send(toReplicaID, c.makeResult())
 	}
 }
 
-func (r *replica) handleMajorityDigest(message *pb.Message) {
-	if c := r.checksum; c != nil && c.checkID == message.Nonce {
+func (m *comparer) handleMajorityDigest(message *pb.Message) {
+	if c := m.checksum; c != nil && c.checkID == message.Nonce {
 		c.majorityDigest = bytes.Clone(message.Context)
-		r.applyComparison(c)
+		m.applyComparison(c)
 	}
 }
 
 // applyComparison waits for both digests. It also marks the children that have split off since the check.
-func (r *replica) applyComparison(checksum *localChecksum) {
+func (m *comparer) applyComparison(checksum *localChecksum) {
+	r := m.replica
 	if checksum.isRunning() || checksum.majorityDigest == nil {
 		return
 	}
@@ -241,14 +246,15 @@ func (r *replica) applyComparison(checksum *localChecksum) {
 			return
 		case !owner.may(canRespond):
 		case bytes.Equal(checksum.digest, checksum.majorityDigest):
-			owner.markCompared()
+			owner.comparer.markCompared()
 		default:
-			owner.markDiverged()
+			owner.comparer.markDiverged()
 		}
 	}
 }
 
-func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
+func (s *checkScheduler) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
+	h := s.host
 	hash := sha256.New()
 	row, err := view.descriptor.MarshalVT()
 	if err != nil {
@@ -267,19 +273,20 @@ func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 }
 
 // requestMajorityDigest repeats a result that has no majority digest to one member, which depends on attemptNumber.
-func (r *replica) requestMajorityDigest(attemptNumber uint64) {
-	if c := r.checksum; c != nil && !c.isRunning() && !c.hasMajorityDigest() && r.may(canRespond) {
+func (m *comparer) requestMajorityDigest(attemptNumber uint64) {
+	r := m.replica
+	if c := m.checksum; c != nil && !c.isRunning() && !c.hasMajorityDigest() && r.may(canRespond) {
 		members := r.descriptor.Replicas
 		r.send(members[attemptNumber%uint64(len(members))].ReplicaId, c.makeResult())
 	}
 }
 
-func (r *replica) handleChecksumResult(message *pb.Message) {
-	if c := r.checksum; c.hasMajorityDigest() && c.checkID == message.Nonce {
-		r.send(message.FromReplicaId, makeMajorityDigestMessage(c.checkID, c.majorityDigest))
+func (m *comparer) handleChecksumResult(message *pb.Message) {
+	if c := m.checksum; c.hasMajorityDigest() && c.checkID == message.Nonce {
+		m.replica.send(message.FromReplicaId, makeMajorityDigestMessage(c.checkID, c.majorityDigest))
 	}
 	select {
-	case r.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
+	case m.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
 	default: // the check has ended
 	}
 }
@@ -287,7 +294,8 @@ func (r *replica) handleChecksumResult(message *pb.Message) {
 // markDiverged stops the replica from applying, leading and sending snapshots until a snapshot has
 // replaced its rows. Its log is sound, so it continues to vote and to acknowledge entries.
 // The mark is durable, and the snapshot deletes it atomically with the rows.
-func (r *replica) markDiverged() {
+func (m *comparer) markDiverged() {
+	r := m.replica
 	if r.isDiverged {
 		return
 	}
@@ -297,7 +305,7 @@ func (r *replica) markDiverged() {
 	r.isDiverged, r.nextRetryTick = true, 0
 	r.host.metrics.divergedReplicas.Inc()
 	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")
-	r.failReads(&NotLeaderError{GroupID: r.groupID})
+	r.requests.failReads(&NotLeaderError{GroupID: r.groupID})
 	r.publishStatus()
 	r.wake()
 }

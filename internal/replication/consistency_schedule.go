@@ -39,12 +39,12 @@ func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySch
 		}
 		now := schedule.Now()
 		dueGroups := make(chan []uint64, 1)
-		h.inbox.postTask(func() { dueGroups <- h.updateComparisonTimes(recordedChecks, period, now) })
+		h.inbox.postTask(func() { dueGroups <- h.checks.updateComparisonTimes(recordedChecks, period, now) })
 		select {
 		case groupIDs := <-dueGroups:
 			for _, groupID := range groupIDs {
 				if status, _ := h.Status(groupID); status.IsLeader {
-					h.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
+					h.checks.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
 				}
 			}
 		case <-ctx.Done():
@@ -52,9 +52,18 @@ func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySch
 	}
 }
 
+// checkScheduler starts a store's consistency checks, and bounds how many run at once.
+type checkScheduler struct {
+	host                   *Host
+	runningChecksumCount   int
+	comparisonQueue        []*replica
+	runningComparisonCount int
+}
+
 // updateComparisonTimes stores now as the comparison time of each replica that has none, or that has the result of a
 // check other than the one in recordedChecks. It returns the groups that are due, and runs in the event loop.
-func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
+func (s *checkScheduler) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
+	h := s.host
 	prefix := []byte{prefixStore, kindComparisonTime}
 	comparisonTimes := map[uint64]time.Time{}
 	batch := newBatch(h.store.database, nil)
@@ -70,7 +79,7 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 	for _, status := range h.ListReplicas() {
 		groupID := status.Descriptor.GroupId
 		checkID := recordedChecks[groupID]
-		if checksum := h.replicaTable.find(groupID).checksum; checksum.hasMajorityDigest() {
+		if checksum := h.replicaTable.find(groupID).comparer.checksum; checksum.hasMajorityDigest() {
 			checkID = checksum.checkID
 		}
 		comparisonTime, isRecorded := comparisonTimes[groupID]
@@ -90,7 +99,8 @@ func hasPhasePassed(groupID uint64, period time.Duration, from, to time.Time) bo
 	return (from.UnixNano()-phase)/int64(period) != (to.UnixNano()-phase)/int64(period)
 }
 
-func (h *Host) runScheduledCheck(ctx context.Context, groupID uint64, onOutcome func(string)) {
+func (s *checkScheduler) runScheduledCheck(ctx context.Context, groupID uint64, onOutcome func(string)) {
+	h := s.host
 	checkCtx, cancel := context.WithTimeout(ctx, consistencyCheckTimeout)
 	defer cancel()
 	outcome := "consistent"

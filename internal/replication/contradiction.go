@@ -26,23 +26,40 @@ const maskedRollbackCount = 1
 // HasContradictedReplica reports whether ReplicaStatus.IsContradicted is set for any replica.
 func (h *Host) HasContradictedReplica() bool { return h.hasContradictedReplica.Load() }
 
-func (r *replica) isContradicted() bool { return r.contradiction != "" }
+func (r *replica) isContradicted() bool { return r.history.contradiction != "" }
 
-func (r *replica) hasProtectedLog() bool { return r.protectedIndex > r.hardState.commit }
+func (r *replica) hasProtectedLog() bool { return r.history.protectedIndex > r.hardState.commit }
+
+// historyChecker compares a replica's log with those of its peers, and stops the replica if they conflict.
+type historyChecker struct {
+	replica *replica
+	// contradiction, if not empty, is why the replica is permanently stopped. See contradiction.go.
+	contradiction string
+	// The entries up to protectedIndex are kept as if they were known to be committed.
+	protectedIndex uint64
+	// isCommitTermUnknown is set while only a snapshot or a descriptor, and no leader, has reported the commit index.
+	isCommitTermUnknown bool
+	forkPoll            forkPoll
+	// historyPoll is nil once the history is verified.
+	historyPoll *historyPoll
+}
 
 // getKeptIndex returns the last entry that the replica never discards.
-func (r *replica) getKeptIndex() uint64 { return max(r.hardState.commit, r.protectedIndex) }
+func (c *historyChecker) getKeptIndex() uint64 {
+	return max(c.replica.hardState.commit, c.protectedIndex)
+}
 
-func (h *Host) protectLogs() {
+func (w *witness) protectLogs() {
+	h := w.host
 	for _, r := range h.replicaTable.ordered {
 		rolledBackCount := 0
 		for _, member := range r.descriptor.Replicas {
-			if p := h.peers[member.NodeId]; p != nil && p.storeID == member.StoreId && p.hasServedAfterRollback {
+			if p := h.peerTable.peers[member.NodeId]; p != nil && p.storeID == member.StoreId && p.hasServedAfterRollback {
 				rolledBackCount++
 			}
 		}
 		if rolledBackCount > maskedRollbackCount && !r.hasProtectedLog() {
-			r.protectedIndex = r.log.lastIndex()
+			r.history.protectedIndex = r.log.lastIndex()
 		}
 	}
 }
@@ -54,11 +71,12 @@ func (p logPosition) conflictsWith(other logPosition) bool {
 
 // findConflict returns an error unless a log with the entry at position can hold all the committed
 // entries of r. A proposalID of 0 is unknown.
-func (r *replica) findConflict(nodeID uint32, position logPosition, proposalID uint64) error {
+func (c *historyChecker) findConflict(nodeID uint32, position logPosition, proposalID uint64) error {
+	r := c.replica
 	if position.term == 0 {
 		return nil
 	}
-	keptIndex := r.getKeptIndex()
+	keptIndex := c.getKeptIndex()
 	kept := logPosition{keptIndex, r.log.findTerm(keptIndex)}
 	ownTerm := r.log.findTerm(position.index)
 	hasOtherTerm := position.index <= keptIndex && ownTerm != 0 && ownTerm != position.term
@@ -73,21 +91,22 @@ func (r *replica) findConflict(nodeID uint32, position logPosition, proposalID u
 }
 
 // checkLeaderMessage reports whether an append or a heartbeat of the current or a later term is free of conflicts.
-func (r *replica) checkLeaderMessage(message *pb.Message) bool {
+func (c *historyChecker) checkLeaderMessage(message *pb.Message) bool {
+	r := c.replica
 	nodeID := r.findNodeID(message.FromReplicaId)
-	conflict := r.findConflict(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce)
+	conflict := c.findConflict(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce)
 	for _, entry := range message.Entries {
 		if conflict != nil || entry.Index > r.log.lastIndex() {
 			break
 		}
-		conflict = r.findConflict(nodeID, logPosition{entry.Index, entry.Term}, identifyEntry(entry.Data))
+		conflict = c.findConflict(nodeID, logPosition{entry.Index, entry.Term}, identifyEntry(entry.Data))
 	}
 	if conflict != nil {
-		r.handleLeaderConflict(conflict.Error())
+		c.handleLeaderConflict(conflict.Error())
 		return false
 	}
 	if message.Commit >= r.hardState.commit {
-		r.isCommitTermUnknown = false
+		c.isCommitTermUnknown = false
 	}
 	return true
 }
@@ -95,12 +114,13 @@ func (r *replica) checkLeaderMessage(message *pb.Message) bool {
 // handleLeaderConflict marks r as contradicted, unless the leader may be older than the commit. A deposed
 // leader can lack an entry of an earlier term that its successor has committed. In that case r starts a new
 // run, whose term poll makes it ignore a deposed leader. A current leader then repeats the conflict.
-func (r *replica) handleLeaderConflict(reason string) {
-	if !r.isCommitTermUnknown {
-		r.markContradicted(reason)
+func (c *historyChecker) handleLeaderConflict(reason string) {
+	r := c.replica
+	if !c.isCommitTermUnknown {
+		c.markContradicted(reason)
 		return
 	}
-	r.isCommitTermUnknown = false
+	c.isCommitTermUnknown = false
 	r.stop(stateSuspended, func() {
 		r.election = election.NewMachine(r.id, newRandomID(), r.descriptor)
 		r.resume()
@@ -109,15 +129,15 @@ func (r *replica) handleLeaderConflict(reason string) {
 
 // checkSnapshotOffer reports whether the committed entries that offer names are free of conflicts, and marks r
 // as contradicted otherwise.
-func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
+func (c *historyChecker) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
 	positions := append(slices.Clip(offer.TermHistory.GetPositions()), offer.Applied)
-	if conflict := r.log.compareTermHistory(positions, r.getKeptIndex()); conflict != nil {
-		r.markContradicted(fmt.Sprintf("node %d: %v", nodeID, conflict))
+	if conflict := c.replica.log.compareTermHistory(positions, c.getKeptIndex()); conflict != nil {
+		c.markContradicted(fmt.Sprintf("node %d: %v", nodeID, conflict))
 		return false
 	}
 	for _, position := range positions {
-		if conflict := r.findConflict(nodeID, decodePosition(position), 0); conflict != nil {
-			r.markContradicted(conflict.Error())
+		if conflict := c.findConflict(nodeID, decodePosition(position), 0); conflict != nil {
+			c.markContradicted(conflict.Error())
 			return false
 		}
 	}
@@ -127,7 +147,8 @@ func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) boo
 // checkFollowerCommit reports whether the leader's log reaches the commit index of a response in its
 // term. Otherwise it tells the follower, which may have truncated all the entries that it could compare.
 // If the follower has committed other entries, its response confirms no read, but still causes the append that contradicts it.
-func (r *replica) checkFollowerCommit(response *pb.Message) bool {
+func (c *historyChecker) checkFollowerCommit(response *pb.Message) bool {
+	r := c.replica
 	if r.log.hasOtherHistory(response.Commit, response.Nonce) {
 		response.Context = nil
 	}
@@ -138,24 +159,27 @@ func (r *replica) checkFollowerCommit(response *pb.Message) bool {
 	return false
 }
 
-func (r *replica) handleMissingCommit(message *pb.Message) {
+func (c *historyChecker) handleMissingCommit(message *pb.Message) {
+	r := c.replica
 	if message.Term != r.hardState.term {
 		return // a response that waited for a log write carried the commit index of a later term
 	}
-	r.handleLeaderConflict(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
+	c.handleLeaderConflict(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
 		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.commit))
 }
 
 // markContradicted stops the replica durably. reason is for the operator.
-func (r *replica) markContradicted(reason string) {
+func (c *historyChecker) markContradicted(reason string) {
+	r := c.replica
 	batch := newBatch(r.host.store.database, nil)
 	batch.Set(makeStateKey(r.groupID, suffixContradiction), []byte(reason))
 	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
-	r.stopAsContradicted(reason)
+	c.stopAsContradicted(reason)
 }
 
-func (r *replica) stopAsContradicted(reason string) {
-	r.contradiction = reason
+func (c *historyChecker) stopAsContradicted(reason string) {
+	r := c.replica
+	c.contradiction = reason
 	state := stateAbandoned
 	if !r.isAbandoned() {
 		state = stateContradicted
@@ -164,4 +188,42 @@ func (r *replica) stopAsContradicted(reason string) {
 	}
 	r.stop(state, nil)
 	r.publishStatus()
+}
+
+// describeAcknowledgedEntry puts into a heartbeat an entry that its recipient has acknowledged.
+func (c *historyChecker) describeAcknowledgedEntry(heartbeat *pb.Message, index uint64) {
+	r := c.replica
+	heartbeat.ReplicatedIndex = r.replicatedIndex
+	if heartbeat.LogTerm = r.log.findTerm(index); heartbeat.LogTerm == 0 {
+		heartbeat.Commit = 0 // the recipient cannot verify it, and needs a snapshot anyway
+	} else {
+		heartbeat.Index = index
+		heartbeat.Nonce = r.log.findProposalID(index)
+	}
+}
+
+// detectRegressedLog keeps Raft from trusting a heartbeat's commit index if the log has lost what
+// it acknowledged. Raft would panic on a short log, and would commit the wrong entries on a log that
+// was rolled back to a suffix of an older term.
+func (c *historyChecker) detectRegressedLog(heartbeat *pb.Message) {
+	r := c.replica
+	if heartbeat.Index > r.hardState.commit && !r.log.contains(logPosition{heartbeat.Index, heartbeat.LogTerm}) {
+		heartbeat.Commit = 0
+		r.send(heartbeat.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_LOG_REGRESSED, Term: heartbeat.Term})
+	}
+}
+
+// handleRegressedLog ends the term. Raft never resends an entry that a follower has acknowledged,
+// but the next leader starts without that knowledge and refills the log.
+func (c *historyChecker) handleRegressedLog(message *pb.Message) {
+	r := c.replica
+	if r.leader == nil || message.Term != r.hardState.term {
+		return
+	}
+	if follower := r.leader.getFollower(message.FromReplicaId); !follower.isRegressed {
+		follower.isRegressed, r.leader.needsNewTerm = true, true
+		r.host.metrics.regressedLogs.Inc()
+		r.getLogger().Warn("follower has lost acknowledged log entries", "peer_node_id", r.findNodeID(message.FromReplicaId))
+		r.wake()
+	}
 }

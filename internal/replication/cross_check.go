@@ -116,7 +116,7 @@ func (c *CrossChecker) repeatUntilConfirmed(groupID uint64, compare func(exclude
 		if err != nil || isConfirmed {
 			return err
 		}
-		c.host.reportDisagreement(groupID, nodeID)
+		c.host.checks.reportDisagreement(groupID, nodeID)
 		disagreeingIDs = append(disagreeingIDs, nodeID)
 	}
 	return fmt.Errorf("group %d, nodes %v: %w", groupID, disagreeingIDs, ErrReplicasDisagree)
@@ -227,12 +227,13 @@ func (h *Host) readWithPosition(groupID, minIndex uint64) (*View, *pb.LogPositio
 }
 
 // reportDisagreement asks the leader for a consistency check.
-func (h *Host) reportDisagreement(groupID uint64, nodeID uint32) {
+func (s *checkScheduler) reportDisagreement(groupID uint64, nodeID uint32) {
+	h := s.host
 	h.metrics.disagreements.Inc()
 	h.inbox.postTask(func() {
-		if r := h.replicaTable.byGroupID[groupID]; r != nil && h.tickCount >= r.nextComparisonRequestTick {
+		if r := h.replicaTable.byGroupID[groupID]; r != nil && h.tickCount >= r.comparer.nextComparisonRequestTick {
 			r.getLogger().Error("another replica has another result at the same index; comparing all replicas of the group", "other_node_id", nodeID)
-			r.requestComparison()
+			r.comparer.requestComparison()
 		}
 	})
 }

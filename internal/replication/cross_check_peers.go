@@ -144,7 +144,7 @@ func (c *CrossChecker) rankPeers(descriptor *Descriptor, excludedIDs []uint32) [
 				peer.penalty += remoteFollowerPenalty
 			}
 		}
-		if h.isListedAsSilent(member.NodeId) || !h.config.Transport.IsReachable(member.NodeId) {
+		if h.peerTable.isListedAsSilent(member.NodeId) || !h.config.Transport.IsReachable(member.NodeId) {
 			peer.penalty += silencePenalty
 		}
 		ranked = append(ranked, peer)
@@ -160,6 +160,6 @@ func (c *CrossChecker) rankPeers(descriptor *Descriptor, excludedIDs []uint32) [
 }
 
 // isListedAsSilent is isPeerSilent for any goroutine.
-func (h *Host) isListedAsSilent(nodeID uint32) bool {
-	return slices.ContainsFunc(h.ListPeers(), func(p PeerStatus) bool { return p.NodeID == nodeID && p.IsSilent })
+func (t *peerTable) isListedAsSilent(nodeID uint32) bool {
+	return slices.ContainsFunc(t.host.ListPeers(), func(p PeerStatus) bool { return p.NodeID == nodeID && p.IsSilent })
 }

@@ -29,15 +29,16 @@ const (
 
 // selectSecondaryFollowers marks the followers beyond the fastest quorum. They get several rounds
 // in one envelope, so a failure in that quorum delays a commit by about secondaryInterval.
-func (r *replica) selectSecondaryFollowers() {
+func (l *leaderState) selectSecondaryFollowers() {
+	r := l.replica
 	// A follower with quorum reads needs every round at once, but holds its acknowledgments for its own polls.
 	secondaries := r.listSecondaryMembers(func(member *pb.Replica) bool {
-		follower := r.leader.getFollower(member.ReplicaId)
+		follower := l.getFollower(member.ReplicaId)
 		return follower.isCaughtUp && !follower.isRegressed && r.host.tickCount >= follower.readingEndTick
 	})
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId != r.id {
-			r.leader.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
+			l.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
 		}
 	}
 }
@@ -50,11 +51,11 @@ func (r *replica) listSecondaryMembers(isCandidate func(*pb.Replica) bool) []*pb
 		return nil
 	}
 	candidates := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool {
-		return member.NodeId == h.nodeID || !h.isResponsiveVoter(member) || !isCandidate(member)
+		return member.NodeId == h.nodeID || !h.peerTable.isResponsiveVoter(member) || !isCandidate(member)
 	})
 	slices.SortFunc(candidates, func(a, b *pb.Replica) int {
 		// The unsigned differences give each leader another order, which spreads the syncs.
-		return cmp.Or(cmp.Compare(h.peers[a.NodeId].estimateResponseTime(), h.peers[b.NodeId].estimateResponseTime()),
+		return cmp.Or(cmp.Compare(h.peerTable.peers[a.NodeId].estimateResponseTime(), h.peerTable.peers[b.NodeId].estimateResponseTime()),
 			cmp.Compare(a.NodeId-h.nodeID, b.NodeId-h.nodeID))
 	})
 	for i := range candidates {
@@ -68,12 +69,12 @@ func (r *replica) listSecondaryMembers(isCandidate func(*pb.Replica) bool) []*pb
 	return nil
 }
 
-func (h *Host) isResponsiveVoter(member *pb.Replica) bool {
-	if !election.IsIncomingVoter(member) || !h.isMemberLive(member) || h.isPeerSilent(member.NodeId) {
+func (t *peerTable) isResponsiveVoter(member *pb.Replica) bool {
+	if !election.IsIncomingVoter(member) || !t.isMemberLive(member) || t.isPeerSilent(member.NodeId) {
 		return false
 	}
-	p := h.peers[member.NodeId]
-	return !p.declinesLeadership && !p.HasJustReturned(h.tickCount)
+	p := t.peers[member.NodeId]
+	return !p.declinesLeadership && !p.HasJustReturned(t.host.tickCount)
 }
 
 // estimateResponseTime is rounded, so that jitter does not change the order of the followers.
@@ -94,40 +95,37 @@ func (r *replica) canDeferRound(followerID uint64) bool {
 	if !follower.isSecondary || follower.commitIndex < r.leader.urgentIndex {
 		return false
 	}
-	return r.host.hasSentRecently(r.findNodeID(followerID))
-}
-
-func (h *Host) hasSentRecently(nodeID uint32) bool {
-	p := h.peers[nodeID]
-	return p != nil && time.Since(p.lastSendTime) < secondaryInterval
+	return r.host.sender.hasSentRecently(r.findNodeID(followerID))
 }
 
 // canDeferReadResponse reports whether the response to a read round or a poll of nodeID can share the
 // envelope that acknowledges the entries of the same round.
-func (h *Host) canDeferReadResponse(nodeID uint32) bool {
-	p := h.peers[nodeID]
-	return p != nil && p.awaitsAcknowledgment && h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
+func (w *logWriter) canDeferReadResponse(nodeID uint32) bool {
+	h := w.host
+	p := h.peerTable.peers[nodeID]
+	return p != nil && p.awaitsAcknowledgment && w.logStallTicks <= 1 && w.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
 }
 
 // computeSyncDelay returns the time from the envelopes of a round to the store's only sync of that round. The
 // sync should end just before the next round, whose envelopes then acknowledge the other leaders' entries
 // that have arrived meanwhile. The store's own entries can wait as long, because their commit takes a round trip.
-func (h *Host) computeSyncDelay(roundInterval time.Duration) time.Duration {
-	if h.slowness.MedianRoundTrip() < roundInterval {
+func (w *logWriter) computeSyncDelay(roundInterval time.Duration) time.Duration {
+	if w.host.slowness.MedianRoundTrip() < roundInterval {
 		return 0
 	}
-	return roundInterval - h.lastSyncDuration*3/2 - syncMargin
+	return roundInterval - w.lastSyncDuration*3/2 - syncMargin
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
 // the next tick. That is so on a follower without quorum reads and cross-checks.
-func (r *replica) canDeferApply() bool {
+func (a *applier) canDeferApply() bool {
+	r := a.replica
 	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
-	if !isBusyFollower || len(r.proposals) > 0 || len(r.applyWaiters) > 0 || r.lastApplyTick != r.host.tickCount || r.host.tickCount < r.readingEndTick {
+	if !isBusyFollower || len(r.requests.proposals) > 0 || len(a.applyWaiters) > 0 || a.lastApplyTick != r.host.tickCount || r.host.tickCount < r.quorumReads.readingEndTick {
 		return false
 	}
 	byteCount := 0
-	for _, entry := range r.committedEntries {
+	for _, entry := range a.committedEntries {
 		byteCount += len(entry.Data)
 		if !hasApplicationCommands(entry) || byteCount >= maxDeferredApplyBytes {
 			return false

@@ -8,6 +8,10 @@
 // long as the leader's store is live, and a leader sends heartbeats only to replicas that lag.
 // An idle group therefore costs no messages and no timer. No timeout affects safety.
 //
+// Host and replica consist of components, each with its own state and a pointer to its owner. stateTable defines
+// what a replica may do. Package logstore holds the stored formats. Packages election, liveness and proof hold the rules
+// that need no I/O.
+//
 // Invariants:
 //  1. The key spans of a store's replicas never overlap, and a store has one replica of a group.
 //     A replica is created whole: by bootstrap, by a split, or from a snapshot.

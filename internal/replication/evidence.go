@@ -60,8 +60,6 @@ type evidence struct {
 	// lostRunIDs are the runs of the witnessed counters that the store lacks.
 	lostRunIDs []uint64
 
-	pins witnessPins
-
 	witnessState
 }
 
@@ -77,13 +75,14 @@ const (
 
 // IsStoreProved reports whether evidence from outside the store's directory, or an operator, has shown
 // that the store was not rolled back before this run.
-func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
+func (h *Host) IsStoreProved() bool { return h.witness.evidence.isProved.Load() }
 
 func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
 
 // startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
-func (h *Host) startRun() error {
-	e := &h.evidence
+func (w *witness) startRun() error {
+	h := w.host
+	e := &w.evidence
 	e.state = &pb.EvidenceState{}
 	e.earlierRuns = map[uint64]*pb.SyncCounter{}
 	e.comparisons = map[uint64]counterComparison{}
@@ -92,25 +91,26 @@ func (h *Host) startRun() error {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	if err := errors.Join(h.loadCounters(kindOwnCounter, e.earlierRuns), h.loadCounters(kindPeerCounter, e.peerCounters)); err != nil {
+	if err := errors.Join(w.loadCounters(kindOwnCounter, e.earlierRuns), w.loadCounters(kindPeerCounter, e.peerCounters)); err != nil {
 		return err
 	}
 	e.runNumber = uint64(len(e.earlierRuns)) + 1
 	e.initialAbandonmentRunID = e.state.AbandonmentRunId
 	e.hasCheckedDrives = h.config.DriveWitness == nil
-	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
+	isNewStore := e.runNumber == 1 && !h.groups.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
-	e.pins = newWitnessPins(e.state.PinnedWitnesses)
-	return h.commitWithCounter(newBatch(h.store.database, nil))
+	h.pins.pinSets = newWitnessPins(e.state.PinnedWitnesses)
+	return w.commitWithCounter(newBatch(h.store.database, nil))
 }
 
-func (h *Host) hasAnyReplicaState() bool {
+func (g *groupLoader) hasAnyReplicaState() bool {
+	h := g.host
 	return len(h.replicaTable.ordered) > 0 || len(h.tombstones) > 0
 }
 
-func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
+func (w *witness) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
 	prefix := []byte{prefixStore, kind}
-	return scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+	return scanSpan(w.host.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
 		counter := &pb.SyncCounter{}
 		counters[binary.BigEndian.Uint64(key[len(prefix):])] = counter
 		return counter.UnmarshalVT(value)
@@ -118,28 +118,30 @@ func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) erro
 }
 
 // makeSyncCounter returns the store's durable counter. It may be called from any goroutine.
-func (h *Host) makeSyncCounter() *pb.SyncCounter {
+func (w *witness) makeSyncCounter() *pb.SyncCounter {
+	h := w.host
 	return &pb.SyncCounter{
-		StoreId: h.store.id, RunNumber: h.evidence.runNumber, RunId: h.identity.RunId, SyncCount: h.evidence.syncCount.Load(),
-		AbandonmentRunId: h.evidence.initialAbandonmentRunID,
+		StoreId: h.store.id, RunNumber: w.evidence.runNumber, RunId: h.identity.RunId, SyncCount: w.evidence.syncCount.Load(),
+		AbandonmentRunId: w.evidence.initialAbandonmentRunID,
 	}
 }
 
 // commitWithCounter syncs batch together with the next sync counter.
-func (h *Host) commitWithCounter(batch *Batch) error {
-	counter := h.makeSyncCounter()
+func (w *witness) commitWithCounter(batch *Batch) error {
+	counter := w.makeSyncCounter()
 	counter.SyncCount++
 	batch.setMessage(makeStoreRowKey(kindOwnCounter, counter.RunNumber), counter)
-	if err := h.store.commit(batch, pebble.Sync); err != nil {
+	if err := w.host.store.commit(batch, pebble.Sync); err != nil {
 		return err
 	}
-	h.evidence.syncCount.Store(counter.SyncCount)
+	w.evidence.syncCount.Store(counter.SyncCount)
 	return nil
 }
 
 // compareCounter checks the counter that witnessName remembers, which may be nil, and records a rollback.
-func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
-	e := &h.evidence
+func (w *witness) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
+	h := w.host
+	e := &w.evidence
 	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId || slices.Contains(e.state.AbandonedRunIds, witnessed.RunId) {
 		return counterAgrees
 	}
@@ -161,12 +163,13 @@ func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) cou
 	if isKnownRun {
 		restoredRunNumber++
 	}
-	return h.recordRollback(restoredRunNumber, cause)
+	return w.recordRollback(restoredRunNumber, cause)
 }
 
-func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComparison {
-	e := &h.evidence
-	h.recordConfirmations()
+func (w *witness) recordRollback(restoredRunNumber uint64, cause error) counterComparison {
+	h := w.host
+	e := &w.evidence
+	w.recordConfirmations()
 	hasServed := e.state.LastServingRunNumber >= restoredRunNumber
 	if hasServed && e.state.MaskedRollbackRunNumber >= restoredRunNumber {
 		return counterContradicts // a late witness of a known rollback
@@ -177,7 +180,7 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 	e.isProved.Store(false)
 	e.isFullyConfirmed = false
 	e.state.IsRolledBack = true
-	e.discardPins()
+	h.pins.discardPins()
 	e.needsSync = true
 	if hasServed {
 		return counterContradictsAfterService
@@ -188,36 +191,37 @@ func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComp
 }
 
 // evaluateEvidence proves the store, or fails it with ErrRolledBack, if the evidence suffices.
-func (h *Host) evaluateEvidence() {
-	e := &h.evidence
+func (w *witness) evaluateEvidence() {
+	h := w.host
+	e := &w.evidence
 	switch {
-	case e.state.IsRolledBack && !e.state.IsRolledBackAfterAbandonment && h.isStoreAbandoned():
+	case e.state.IsRolledBack && !e.state.IsRolledBackAfterAbandonment && w.isStoreAbandoned():
 		e.forgetRollback() // A late witness has reported the accepted rollback again.
 	case e.pendingFailure != nil:
-		h.recordConfirmations()
+		w.recordConfirmations()
 		if e.state.LastServingRunNumber == e.runNumber {
 			e.pendingFailure = nil // a leader has refilled a replica, which may now hold new commits
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && h.canBeProved():
-		e.isProved.Store(h.isProvedByPinnedWitnesses() || h.isProvedInEveryGroup())
+	case !e.isProved.Load() && w.canBeProved():
+		e.isProved.Store(h.pins.isProvedByPinnedWitnesses() || w.isProvedInEveryGroup())
 	}
 }
 
 // canBeProved reports whether the data drives have answered or timed out, and no witness has contradicted the store.
-func (h *Host) canBeProved() bool {
-	return !h.evidence.state.IsRolledBack && (h.evidence.hasCheckedDrives || h.tickCount > driveTimeoutTicks)
+func (w *witness) canBeProved() bool {
+	return !w.evidence.state.IsRolledBack && (w.evidence.hasCheckedDrives || w.host.tickCount > driveTimeoutTicks)
 }
 
-func (h *Host) isProvedInEveryGroup() bool {
-	replicas := h.replicaTable.ordered
+func (w *witness) isProvedInEveryGroup() bool {
+	replicas := w.host.replicaTable.ordered
 	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *replica) bool { return !r.isProvedByAllSites() })
 }
 
 // isProved reports whether the store has lost no commit of r's group, although it may be unproved for others.
 func (r *replica) isProved() bool {
-	return r.host.IsStoreProved() || r.host.canBeProved() && r.isProvedByAllSites()
+	return r.host.IsStoreProved() || r.host.witness.canBeProved() && r.isProvedByAllSites()
 }
 
 // isProvedByAllSites reports whether the other voters of r prove the store for r's group. They do not prove it
@@ -229,11 +233,11 @@ func (r *replica) isProvedByAllSites() bool {
 		if !election.IsIncomingVoter(member) || member.ReplicaId == r.id {
 			continue
 		}
-		witness := proof.Witness{Site: member.Site, WasAbsent: slices.Contains(h.evidence.state.AbsentNodeIds, member.NodeId)}
-		switch liveStoreID := h.findLiveStoreID(member.NodeId); {
-		case h.evidence.comparisons[member.StoreId] == counterAgrees:
+		witness := proof.Witness{Site: member.Site, WasAbsent: slices.Contains(h.witness.evidence.state.AbsentNodeIds, member.NodeId)}
+		switch liveStoreID := h.peerTable.findLiveStoreID(member.NodeId); {
+		case h.witness.evidence.comparisons[member.StoreId] == counterAgrees:
 			witness.Answer = proof.Agrees
-			witness.IsIntact = liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact
+			witness.IsIntact = liveStoreID == member.StoreId && h.peerTable.peers[member.NodeId].isIntact
 		case liveStoreID != 0 && liveStoreID != member.StoreId:
 			witness.Answer = proof.Replaced
 		}
@@ -253,7 +257,7 @@ func (r *replica) isRequiredByGroup() bool {
 				continue
 			}
 			voterCount++
-			if member.NodeId != h.nodeID && h.isMemberLive(member) && h.peers[member.NodeId].isCurrent {
+			if member.NodeId != h.nodeID && h.peerTable.isMemberLive(member) && h.peerTable.peers[member.NodeId].isCurrent {
 				currentCount++
 			}
 		}
@@ -265,8 +269,9 @@ func (r *replica) isRequiredByGroup() bool {
 }
 
 // recordConfirmations notes that the store serves in this run, and that it has caught up.
-func (h *Host) recordConfirmations() {
-	e := &h.evidence
+func (w *witness) recordConfirmations() {
+	h := w.host
+	e := &w.evidence
 	if e.isFullyConfirmed {
 		return
 	}
@@ -289,12 +294,13 @@ func (h *Host) recordConfirmations() {
 }
 
 // attestEvidence proves the store on an operator's word, unless a witness has contradicted it.
-func (h *Host) attestEvidence() error {
-	if h.evidence.state.IsRolledBack {
+func (w *witness) attestEvidence() error {
+	h := w.host
+	if w.evidence.state.IsRolledBack {
 		return fmt.Errorf("%s %w, and may lack acknowledged writes", h.config.Name, ErrRolledBack)
 	}
-	h.evidence.isProved.Store(true)
-	h.evidence.discardPins()
+	w.evidence.isProved.Store(true)
+	h.pins.discardPins()
 	return nil
 }
 
@@ -307,10 +313,10 @@ func (e *evidence) forgetRollback() {
 	e.needsSync = true
 }
 
-func (h *Host) tickEvidence() {
-	h.evaluateEvidence()
-	h.recordConfirmations()
-	h.recordAbsentPeers()
-	h.updatePins()
-	h.syncEvidence()
+func (w *witness) tickEvidence() {
+	w.evaluateEvidence()
+	w.recordConfirmations()
+	w.recordAbsentPeers()
+	w.host.pins.updatePins()
+	w.syncEvidence()
 }

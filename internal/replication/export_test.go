@@ -8,4 +8,4 @@ func (h *Host) DamageTermArchive(groupID uint64) error {
 }
 
 // ProveStore stands for evidence that proves the store, rightly or wrongly. Unlike an attestation, it confirms no replica.
-func (h *Host) ProveStore() { h.evidence.isProved.Store(true) }
+func (h *Host) ProveStore() { h.witness.evidence.isProved.Store(true) }

@@ -11,7 +11,33 @@ import (
 // activeGroupTicks after its last entry or read, a group no longer fails over early.
 const activeGroupTicks = 20
 
-// failoverState replaces the leader of an active group within a few round trips, long before
+// recordLeaderActivity notes that the leader on nodeID has sent entries or a read round.
+func (c *campaigner) recordLeaderActivity(nodeID uint32) {
+	h := c.replica.host
+	if h.config.DisablesEarlyFailover {
+		return
+	}
+	c.activeEndTick = h.tickCount + activeGroupTicks
+	if p := h.peerTable.peers[nodeID]; p != nil {
+		p.Monitor()
+		h.failover.startPingTimer()
+	}
+}
+
+// pingLeader makes the replica fail over as soon as the store of its leader is unresponsive.
+func (c *campaigner) pingLeader() {
+	r := c.replica
+	switch p := r.host.peerTable.peers[r.leaderNodeID]; {
+	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover:
+	case p.IsUnresponsive():
+		c.failOver()
+	default:
+		p.Monitor()
+		r.host.failover.pingSite(p)
+	}
+}
+
+// failoverDetector replaces the leader of an active group within a few round trips, long before
 // liveness declares its store dead. No safety rule depends on it: it only starts elections earlier.
 //
 //  1. A follower pings the store of a leader that has had requests and has become silent, or that a
@@ -26,7 +52,8 @@ const activeGroupTicks = 20
 // suspect the leader. A store that stalls raises its peak round trip, and thereby its own timeout,
 // except while the other stores of its site are silent too.
 // Idle groups wait for liveness, so a false suspicion does not wake them. See journal/failover-time.md.
-type failoverState struct {
+type failoverDetector struct {
+	host *Host
 	// pingTimer runs only while a peer is monitored or a campaign is urgent.
 	pingTimer          *time.Timer
 	isPingTimerRunning bool
@@ -36,187 +63,153 @@ type failoverState struct {
 	sinceUrgentTick time.Duration
 }
 
-// replicaFailoverState is a replica's part of failoverState.
-type replicaFailoverState struct {
-	// activeEndTick is when the group counts as idle, unless its leader sends more entries or reads.
-	activeEndTick uint64
-	// isCampaignUrgent makes campaignTicks count round trips, until there is a leader or the group is idle.
-	isCampaignUrgent bool
-	// lastLeaderTerm is the last term whose leader the replica knew.
-	lastLeaderTerm uint64
-	// reportedPositions holds, by replica ID, the log positions of followers that suspect the leader.
-	// They are valid until reportEndTick.
-	reportedPositions map[uint64]logPosition
-	reportEndTick     uint64
-}
-
-// recordLeaderActivity notes that the leader on nodeID has sent entries or a read round.
-func (r *replica) recordLeaderActivity(nodeID uint32) {
-	h := r.host
-	if h.config.DisablesEarlyFailover {
-		return
-	}
-	r.activeEndTick = h.tickCount + activeGroupTicks
-	if p := h.peers[nodeID]; p != nil {
-		p.Monitor()
-		h.startPingTimer()
-	}
-}
-
-// pingLeader makes the replica fail over as soon as the store of its leader is unresponsive.
-func (r *replica) pingLeader() {
-	switch p := r.host.peers[r.leaderNodeID]; {
-	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover:
-	case p.IsUnresponsive():
-		r.failOver()
-	default:
-		p.Monitor()
-		r.host.pingSite(p)
-	}
-}
-
 // pingSite pings leader and, with each new ping of it, the other peers in its site.
-func (h *Host) pingSite(leader *peer) {
-	if !h.sendPing(leader) {
+func (d *failoverDetector) pingSite(leader *peer) {
+	if !d.sendPing(leader) {
 		return
 	}
-	for _, other := range h.peers {
+	for _, other := range d.host.peerTable.peers {
 		if other.IsInSiteOf(&leader.Peer) {
-			h.sendPing(other)
+			d.sendPing(other)
 		}
 	}
 }
 
 // sendPing returns false if p is dead or has an unanswered ping.
-func (h *Host) sendPing(p *peer) bool {
+func (d *failoverDetector) sendPing(p *peer) bool {
 	if !p.StartPing() {
 		return false
 	}
 	p.outbox.IsPing = true
-	h.markUrgentOutput(p)
-	h.startPingTimer()
+	d.host.sender.markUrgentOutput(p)
+	d.startPingTimer()
 	return true
 }
 
-func (h *Host) startPingTimer() {
-	if !h.isPingTimerRunning {
-		h.isPingTimerRunning = true
-		h.pingTimer.Reset(liveness.PingTickInterval)
+func (d *failoverDetector) startPingTimer() {
+	if !d.isPingTimerRunning {
+		d.isPingTimerRunning = true
+		d.pingTimer.Reset(liveness.PingTickInterval)
 	}
 }
 
-func (h *Host) handlePingTick() {
-	h.isPingTimerRunning = false
-	h.tickUrgentCampaigns()
-	for _, p := range h.peers {
+func (d *failoverDetector) handlePingTick() {
+	h := d.host
+	d.isPingTimerRunning = false
+	d.tickUrgentCampaigns()
+	for _, p := range h.peerTable.peers {
 		if p.TickPing() {
-			h.startPingTimer()
+			d.startPingTimer()
 		}
 	}
-	peers := h.listLivenessPeers()
+	peers := h.peerTable.listLivenessPeers()
 	for _, p := range peers {
 		p.DetectSiteSilence(peers)
 	}
 	// All suspicions are known before any replica ranks the candidates.
-	for _, p := range h.peers {
-		h.checkResponsiveness(p)
+	for _, p := range h.peerTable.peers {
+		d.checkResponsiveness(p)
 	}
 }
 
-func (h *Host) checkResponsiveness(p *peer) {
+func (d *failoverDetector) checkResponsiveness(p *peer) {
 	switch p.CheckPing() {
 	case liveness.FailOver:
-		h.visitActiveFollowers(p, (*replica).failOver)
+		d.visitActiveFollowers(p, (*campaigner).failOver)
 	case liveness.ShareSuspicion:
-		for _, other := range h.peers {
-			h.sendPing(other)
+		for _, other := range d.host.peerTable.peers {
+			d.sendPing(other)
 		}
-		h.visitActiveFollowers(p, (*replica).reportPosition)
+		d.visitActiveFollowers(p, (*campaigner).reportPosition)
 	case liveness.SendPing:
-		h.pingSite(p)
+		d.pingSite(p)
 	}
 }
 
 // visitActiveFollowers visits the replicas that leader's store leads, and that are active or suspect it.
-func (h *Host) visitActiveFollowers(leader *peer, visit func(*replica)) {
-	for _, r := range h.replicaTable.ordered {
-		if r.leaderNodeID == leader.nodeID && (r.isActive() || r.suspicionTicks > 0) {
-			visit(r)
+func (d *failoverDetector) visitActiveFollowers(leader *peer, visit func(*campaigner)) {
+	for _, r := range d.host.replicaTable.ordered {
+		if r.leaderNodeID == leader.nodeID && (r.campaigner.isActive() || r.campaigner.suspicionTicks > 0) {
+			visit(&r.campaigner)
 		}
 	}
 }
 
-func (r *replica) isActive() bool { return r.host.tickCount < r.activeEndTick }
+func (c *campaigner) isActive() bool { return c.replica.host.tickCount < c.activeEndTick }
 
-func (r *replica) reportPosition() {
+func (c *campaigner) reportPosition() {
+	r := c.replica
 	last := r.log.lastPosition()
 	for _, member := range r.descriptor.Replicas {
 		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE, Index: last.index, LogTerm: last.term})
 	}
 }
 
-func (r *replica) recordReportedPosition(probe *pb.Message) {
+func (c *campaigner) recordReportedPosition(probe *pb.Message) {
+	r := c.replica
 	if probe.LogTerm == 0 {
 		return
 	}
-	if r.host.tickCount >= r.reportEndTick {
-		r.reportedPositions = map[uint64]logPosition{}
+	if r.host.tickCount >= c.reportEndTick {
+		c.reportedPositions = map[uint64]logPosition{}
 	}
-	r.reportEndTick = r.host.tickCount + retryTicks
-	r.reportedPositions[probe.FromReplicaId] = logPosition{probe.Index, probe.LogTerm}
+	c.reportEndTick = r.host.tickCount + retryTicks
+	c.reportedPositions[probe.FromReplicaId] = logPosition{probe.Index, probe.LogTerm}
 }
 
 // compareReportedPosition returns 1 if replicaID has reported a longer log than this one, -1 if a
 // shorter one, and otherwise 0.
-func (r *replica) compareReportedPosition(replicaID uint64) int {
-	reported, found := r.reportedPositions[replicaID]
-	if !found || r.host.tickCount >= r.reportEndTick {
+func (c *campaigner) compareReportedPosition(replicaID uint64) int {
+	r := c.replica
+	reported, found := c.reportedPositions[replicaID]
+	if !found || r.host.tickCount >= c.reportEndTick {
 		return 0
 	}
 	return reported.compare(r.log.lastPosition())
 }
 
 // failOver abandons a leader whose store is unresponsive.
-func (r *replica) failOver() {
-	r.forgetLeader()
-	r.expediteCampaign()
-	if r.election.IsConfirmed() && r.campaignTicks == 0 {
-		r.campaign()
+func (c *campaigner) failOver() {
+	c.forgetLeader()
+	c.expediteCampaign()
+	if c.replica.election.IsConfirmed() && c.campaignTicks == 0 {
+		c.campaign()
 	}
 }
 
-func (r *replica) expediteCampaign() {
+func (c *campaigner) expediteCampaign() {
+	r := c.replica
 	// The deferral of an unconfirmed replica's campaign counts ordinary ticks.
-	if !r.isActive() || !r.election.IsConfirmed() {
+	if !c.isActive() || !r.election.IsConfirmed() {
 		return
 	}
-	r.isCampaignUrgent = true
-	r.host.urgentReplicas[r] = struct{}{}
-	r.host.startPingTimer()
+	c.isCampaignUrgent = true
+	r.host.failover.urgentReplicas[r] = struct{}{}
+	r.host.failover.startPingTimer()
 }
 
-func (h *Host) tickUrgentCampaigns() {
-	for r := range h.urgentReplicas {
-		if !r.isCampaignUrgent || !r.isActive() || !r.may(canVote) {
-			r.isCampaignUrgent = false
-			delete(h.urgentReplicas, r)
+func (d *failoverDetector) tickUrgentCampaigns() {
+	for r := range d.urgentReplicas {
+		if !r.campaigner.isCampaignUrgent || !r.campaigner.isActive() || !r.may(canVote) {
+			r.campaigner.isCampaignUrgent = false
+			delete(d.urgentReplicas, r)
 		}
 	}
-	if len(h.urgentReplicas) == 0 {
-		h.sinceUrgentTick = 0
+	if len(d.urgentReplicas) == 0 {
+		d.sinceUrgentTick = 0
 		return
 	}
-	h.startPingTimer()
-	interval := min(max(h.slowness.Latency(), liveness.PingTickInterval), tickInterval)
-	h.sinceUrgentTick += liveness.PingTickInterval
-	if h.sinceUrgentTick < interval {
+	d.startPingTimer()
+	interval := min(max(d.host.slowness.Latency(), liveness.PingTickInterval), tickInterval)
+	d.sinceUrgentTick += liveness.PingTickInterval
+	if d.sinceUrgentTick < interval {
 		return
 	}
-	h.sinceUrgentTick -= interval
-	for r := range h.urgentReplicas {
-		r.campaignTicks--
-		if r.campaignTicks <= 0 {
-			r.campaign()
+	d.sinceUrgentTick -= interval
+	for r := range d.urgentReplicas {
+		r.campaigner.campaignTicks--
+		if r.campaigner.campaignTicks <= 0 {
+			r.campaigner.campaign()
 		}
 	}
 }

@@ -9,9 +9,16 @@ import (
 // maxRunningComparisons keeps the comparisons of all leaders of a cell within maxRunningChecksums.
 const maxRunningComparisons = 2
 
-// firstComparisonState verifies rows from before 0.3.0, which no ledger covers, and rows from a snapshot, which has
-// any wrong row of its sender. Their replica asks its leader for a consistency check until they have matched a majority once.
-type firstComparisonState struct {
+func isForLearner(offer *pb.SnapshotOffer) bool {
+	return offer.GroupDescriptor.FindReplica(offer.ToReplicaId).GetRole() == pb.Role_ROLE_LEARNER
+}
+
+// comparer is a replica's part in consistency checks.
+//
+// It also verifies rows from before 0.3.0, which no ledger covers, and rows from a snapshot, which has any wrong row of its
+// sender. Their replica asks its leader for a consistency check until they have matched a majority once.
+type comparer struct {
+	replica *replica
 	// needsComparison makes the replica unverified, and keeps a learner from its promotion. It is durable.
 	needsComparison bool
 	// isUncomparedCopy is set after a snapshot. A voter remains verified meanwhile, because the check needs a
@@ -23,20 +30,20 @@ type firstComparisonState struct {
 	// so that those which were sent before its result arrived expire.
 	isComparisonPending bool
 	nextComparisonTick  uint64
-}
-
-func isForLearner(offer *pb.SnapshotOffer) bool {
-	return offer.GroupDescriptor.FindReplica(offer.ToReplicaId).GetRole() == pb.Role_ROLE_LEARNER
+	checksumResults     map[uint64]chan<- checksumResult
+	checksum            *localChecksum
 }
 
 // isUncomparedLearner reports whether a promotion could give the wrong rows of one sender a majority.
-func (r *replica) isUncomparedLearner() bool {
-	return r.needsComparison && r.descriptor.FindReplica(r.id).GetRole() == pb.Role_ROLE_LEARNER
+func (m *comparer) isUncomparedLearner() bool {
+	r := m.replica
+	return m.needsComparison && r.descriptor.FindReplica(r.id).GetRole() == pb.Role_ROLE_LEARNER
 }
 
-func (r *replica) requestComparison() {
-	if r.leaderID != 0 && !r.isDiverged && !r.checksum.isRunning() && r.host.tickCount >= r.nextComparisonRequestTick {
-		r.nextComparisonRequestTick = r.host.tickCount + retryTicks
+func (m *comparer) requestComparison() {
+	r := m.replica
+	if r.leaderID != 0 && !r.isDiverged && !m.checksum.isRunning() && r.host.tickCount >= m.nextComparisonRequestTick {
+		m.nextComparisonRequestTick = r.host.tickCount + retryTicks
 		r.deliver(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_COMPARISON_REQUEST})
 	}
 }
@@ -45,46 +52,49 @@ func (r *replica) requestComparison() {
 func (h *Host) RequestConsistencyCheck(groupID uint64) {
 	h.inbox.postTask(func() {
 		if r := h.replicaTable.byGroupID[groupID]; r != nil {
-			r.handleComparisonRequest()
+			r.comparer.handleComparisonRequest()
 		}
 	})
 }
 
-func (r *replica) handleComparisonRequest() {
+func (m *comparer) handleComparisonRequest() {
+	r := m.replica
 	h := r.host
-	if r.leader != nil && !r.isComparisonPending && h.tickCount >= r.nextComparisonTick {
-		r.isComparisonPending = true
-		h.comparisonQueue = append(h.comparisonQueue, r)
-		h.startQueuedComparisons()
+	if r.leader != nil && !m.isComparisonPending && h.tickCount >= m.nextComparisonTick {
+		m.isComparisonPending = true
+		h.checks.comparisonQueue = append(h.checks.comparisonQueue, r)
+		h.checks.startQueuedComparisons()
 	}
 }
 
-func (h *Host) startQueuedComparisons() {
-	for len(h.comparisonQueue) > 0 && h.runningComparisonCount < maxRunningComparisons {
-		r := h.comparisonQueue[0]
-		h.comparisonQueue = h.comparisonQueue[1:]
-		h.runningComparisonCount++
+func (s *checkScheduler) startQueuedComparisons() {
+	h := s.host
+	for len(s.comparisonQueue) > 0 && s.runningComparisonCount < maxRunningComparisons {
+		r := s.comparisonQueue[0]
+		s.comparisonQueue = s.comparisonQueue[1:]
+		s.runningComparisonCount++
 		h.goroutines.Go(func() {
-			h.runScheduledCheck(h.ctx, r.groupID, nil)
+			s.runScheduledCheck(h.ctx, r.groupID, nil)
 			h.inbox.postTask(func() {
-				h.runningComparisonCount--
-				r.isComparisonPending = false
-				r.nextComparisonTick = h.tickCount + retryTicks
-				h.startQueuedComparisons()
+				s.runningComparisonCount--
+				r.comparer.isComparisonPending = false
+				r.comparer.nextComparisonTick = h.tickCount + retryTicks
+				s.startQueuedComparisons()
 			})
 		})
 	}
 }
 
 // markCompared needs no sync, because a crash only causes another comparison.
-func (r *replica) markCompared() {
-	r.isUncomparedCopy = false
-	if !r.needsComparison {
+func (m *comparer) markCompared() {
+	r := m.replica
+	m.isUncomparedCopy = false
+	if !m.needsComparison {
 		return
 	}
 	batch := newBatch(r.host.store.database, nil)
 	batch.Set(makeStateKey(r.groupID, suffixCompared), nil)
 	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
-	r.needsComparison = false
+	m.needsComparison = false
 	r.publishStatus()
 }

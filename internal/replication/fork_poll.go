@@ -20,28 +20,30 @@ type forkPoll struct {
 	nodeIDs []uint32
 }
 
-func (r *replica) tickForkPoll() {
+func (c *historyChecker) tickForkPoll() {
+	r := c.replica
 	if r.leaderID != 0 {
-		r.forkPoll = forkPoll{}
+		c.forkPoll = forkPoll{}
 		return
 	}
-	if r.forkPoll.leaderlessTicks++; r.forkPoll.leaderlessTicks%forkPollIntervalTicks != 0 {
+	if c.forkPoll.leaderlessTicks++; c.forkPoll.leaderlessTicks%forkPollIntervalTicks != 0 {
 		return
 	}
-	r.forkPoll.nodeIDs = appendVoterNodeIDs(r.forkPoll.nodeIDs, r.descriptor)
-	r.requestSuccessors(r.forkPoll.nodeIDs, r.startKey)
+	c.forkPoll.nodeIDs = appendVoterNodeIDs(c.forkPoll.nodeIDs, r.descriptor)
+	r.requestSuccessors(c.forkPoll.nodeIDs, r.startKey)
 }
 
 // handleForkPollResponse takes a successor response for a replica that is not retiring.
-func (r *replica) handleForkPollResponse(nodeID uint32, response *pb.Message) {
+func (c *historyChecker) handleForkPollResponse(nodeID uint32, response *pb.Message) {
+	r := c.replica
 	descriptor := response.GroupDescriptor
 	isSameGroup := descriptor.GetGroupId() == r.groupID && descriptor.ClusterId == r.descriptor.ClusterId &&
 		GetIncarnation(descriptor.Generation) == GetIncarnation(r.descriptor.Generation)
 	if !isSameGroup || !r.may(canRespond) || r.leaderID != 0 {
 		return
 	}
-	r.forkPoll.nodeIDs = appendVoterNodeIDs(r.forkPoll.nodeIDs, descriptor)
+	c.forkPoll.nodeIDs = appendVoterNodeIDs(c.forkPoll.nodeIDs, descriptor)
 	if response.History != nil {
-		r.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: response.History, TermHistory: response.TermHistory})
+		c.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: response.History, TermHistory: response.TermHistory})
 	}
 }

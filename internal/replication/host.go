@@ -7,8 +7,11 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tristore/tristore/internal/pebblestore"
+	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -56,16 +59,27 @@ type Host struct {
 	closeError    error
 
 	inbox                  inbox
-	logQueue               *workQueue[logWrite]
-	applyQueues            []*workQueue[*applyTask]
 	replicaTable           replicaTable
-	peerStatuses           atomic.Pointer[[]PeerStatus]
 	livenessPayload        atomic.Pointer[[]byte]
-	evidence               evidence
 	hasContradictedReplica atomic.Bool
 	outcomes               outcomeTable
 
 	loopState
+
+	applyPool  applyPool
+	checks     checkScheduler
+	sender     envelopeSender
+	loop       eventLoop
+	failover   failoverDetector
+	logWriter  logWriter
+	router     messageRouter
+	peerTable  peerTable
+	receiver   snapshotReceiver
+	snapshots  snapshotSender
+	witness    witness
+	pins       pinManager
+	resumption resumptionDetector
+	groups     groupLoader
 }
 
 // Open opens or creates the store, loads its replicas and starts serving peers.
@@ -79,17 +93,17 @@ func Open(config Config) (*Host, error) {
 		databaseUsers: usageCounter{drained: make(chan struct{})},
 		stopped:       make(chan struct{}),
 		inbox:         inbox{wakeup: make(chan struct{}, 1)},
-		logQueue:      newWorkQueue[logWrite](),
 		replicaTable:  replicaTable{byGroupID: map[uint64]*replica{}},
 		loopState:     newLoopState(),
 	}
+	h.connectComponents()
 	var err error
 	if h.store, err = openStore(&h.config); err != nil {
 		return nil, err
 	}
 	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
-	if err = h.loadReplicas(); err == nil {
-		err = h.startRun()
+	if err = h.groups.loadReplicas(); err == nil {
+		err = h.witness.startRun()
 	}
 	if err == nil {
 		err = h.config.Observer.Open(h)
@@ -102,12 +116,12 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for range min(max(runtime.GOMAXPROCS(0), minApplyWorkerCount), maxApplyWorkerCount) {
 		queue := newWorkQueue[*applyTask]()
-		h.applyQueues = append(h.applyQueues, queue)
-		h.goroutines.Go(func() { h.runApplyWorker(queue) })
+		h.applyPool.applyQueues = append(h.applyPool.applyQueues, queue)
+		h.goroutines.Go(func() { h.applyPool.runApplyWorker(queue) })
 	}
-	h.goroutines.Go(h.runLogWriter)
-	h.goroutines.Go(h.monitorSyncs)
-	h.goroutines.Go(h.checkDriveCounters)
+	h.goroutines.Go(h.logWriter.runLogWriter)
+	h.goroutines.Go(h.logWriter.monitorSyncs)
+	h.goroutines.Go(h.witness.checkDriveCounters)
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.goroutines.Go(func() {
@@ -117,10 +131,27 @@ func Open(config Config) (*Host, error) {
 	})
 	h.registerHandlers()
 	go func() {
-		h.runEventLoop()
+		h.loop.runEventLoop()
 		h.shutDown()
 	}()
 	return h, nil
+}
+
+func (h *Host) connectComponents() {
+	h.applyPool = applyPool{host: h}
+	h.checks = checkScheduler{host: h}
+	h.sender = envelopeSender{host: h}
+	h.loop = eventLoop{host: h}
+	h.failover = failoverDetector{host: h, pingTimer: time.NewTimer(liveness.PingTickInterval), urgentReplicas: map[*replica]struct{}{}}
+	h.logWriter = logWriter{host: h, logQueue: newWorkQueue[logWrite]()}
+	h.router = messageRouter{host: h}
+	h.peerTable = peerTable{host: h, peers: map[uint32]*peer{}}
+	h.receiver = snapshotReceiver{host: h, snapshotSessions: map[uint64]*snapshotSession{}}
+	h.snapshots = snapshotSender{host: h}
+	h.witness = witness{host: h}
+	h.pins = pinManager{host: h}
+	h.resumption = resumptionDetector{host: h, disclosures: map[uint32]proof.Disclosure{}}
+	h.groups = groupLoader{host: h}
 }
 
 func (h *Host) registerHandlers() {
@@ -129,9 +160,9 @@ func (h *Host) registerHandlers() {
 		call.Payload.Release()
 		h.inbox.postEnvelope(call.Peer, envelope)
 	})
-	h.methods.bootstrap.Handle(transport, h.handleBootstrapRequest)
-	h.methods.snapshotOffer.Handle(transport, h.handleSnapshotOffer)
-	h.methods.snapshotChunk.HandleInline(transport, h.handleSnapshotChunk)
+	h.methods.bootstrap.Handle(transport, h.groups.handleBootstrapRequest)
+	h.methods.snapshotOffer.Handle(transport, h.receiver.handleSnapshotOffer)
+	h.methods.snapshotChunk.HandleInline(transport, h.receiver.handleSnapshotChunk)
 }
 
 // shutDown runs after the event loop, whether the host was closed or the store has failed.
@@ -148,10 +179,10 @@ func (h *Host) shutDown() {
 
 	failRequests(h.inbox.close(), ErrClosed)
 	for _, r := range h.replicaTable.ordered {
-		r.abandonRequests(ErrClosed)
+		r.requests.abandonRequests(ErrClosed)
 	}
-	h.logQueue.close()
-	for _, queue := range h.applyQueues {
+	h.logWriter.logQueue.close()
+	for _, queue := range h.applyPool.applyQueues {
 		queue.close()
 	}
 	h.goroutines.Wait()

@@ -16,12 +16,13 @@ const (
 // monitorSyncs fails the store when its sync counter stops, which even an idle store advances every second.
 // It runs outside the event loop, because a hung drive can block that. It counts its own intervals, so that a
 // pause of the process is no hang. Neither is a shortage of file descriptors.
-func (h *Host) monitorSyncs() {
+func (w *logWriter) monitorSyncs() {
+	h := w.host
 	var lastSyncCount uint64
 	var stallDuration time.Duration
 	for timing.Sleep(h.ctx, syncCheckInterval) {
 		stallDuration += syncCheckInterval
-		if syncCount := h.evidence.syncCount.Load(); syncCount != lastSyncCount || h.store.IsWaitingForDescriptor() {
+		if syncCount := h.witness.evidence.syncCount.Load(); syncCount != lastSyncCount || h.store.IsWaitingForDescriptor() {
 			lastSyncCount, stallDuration = syncCount, 0
 		}
 		if stallDuration >= hungStoreTimeout {

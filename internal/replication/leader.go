@@ -16,6 +16,7 @@ import (
 
 // leaderState is what the host keeps for the duration of one term's leadership.
 type leaderState struct {
+	replica    *replica
 	leadership Leadership
 	followers  map[uint64]*followerState
 	// liveMatchIndex is an index that all live replicas have reached.
@@ -46,8 +47,8 @@ type followerState struct {
 	readingEndTick uint64
 }
 
-func newLeaderState() *leaderState {
-	return &leaderState{leadership: Leadership{StartTime: time.Now()}, followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
+func newLeaderState(r *replica) *leaderState {
+	return &leaderState{replica: r, leadership: Leadership{StartTime: time.Now()}, followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
 }
 
 func (l *leaderState) getFollower(replicaID uint64) *followerState {
@@ -61,15 +62,15 @@ func (l *leaderState) getFollower(replicaID uint64) *followerState {
 
 // tickLeader reports whether the leader must stay awake. It becomes quiescent once every live
 // follower has the whole log and knows that it is committed.
-func (r *replica) tickLeader() bool {
+func (l *leaderState) tickLeader() bool {
+	r := l.replica
 	if !r.canReachQuorum() {
-		r.stepDown()
+		l.stepDown()
 		return true
 	}
-	l := r.leader
-	r.updateFollowerProgress()
-	isWaiting := r.contactLaggingFollowers()
-	r.selectSecondaryFollowers()
+	l.updateFollowerProgress()
+	isWaiting := l.contactLaggingFollowers()
+	l.selectSecondaryFollowers()
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 {
 			r.node.TransferLeader(r.id) // aborts the transfer
@@ -77,20 +78,21 @@ func (r *replica) tickLeader() bool {
 		}
 		return true
 	}
-	r.proposeConfirmation()
+	l.proposeConfirmation()
 	if l.needsNewTerm || !r.may(canLead) || r.host.declinesLeadership() {
-		r.transferToSuccessor()
+		l.transferToSuccessor()
 		isWaiting = true
 	}
 	if r.descriptor.IsChangingMembership() {
-		r.reconcileMembership()
+		l.reconcileMembership()
 	}
 	return isWaiting
 }
 
 // updateFollowerProgress copies Raft's progress, and schedules the snapshots that it requires.
-func (r *replica) updateFollowerProgress() {
-	l, lastIndex := r.leader, r.log.lastIndex()
+func (l *leaderState) updateFollowerProgress() {
+	r := l.replica
+	lastIndex := r.log.lastIndex()
 	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID == r.id {
@@ -98,29 +100,30 @@ func (r *replica) updateFollowerProgress() {
 		}
 		follower, member := l.getFollower(replicaID), r.descriptor.FindReplica(replicaID)
 		follower.matchIndex = progress.Match
-		follower.isCaughtUp = progress.State == tracker.StateReplicate && r.isNearLogEnd(progress.Match)
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && l.isNearLogEnd(progress.Match)
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
-		if !r.host.isMemberLive(member) {
+		if !r.host.peerTable.isMemberLive(member) {
 			follower.isCaughtUp = false
 			return
 		}
 		l.liveMatchIndex = min(l.liveMatchIndex, progress.Match)
 		if progress.Next <= r.log.truncated.index {
-			r.scheduleSnapshot(member)
+			r.snapshots.scheduleSnapshot(member)
 		}
 	})
 }
 
-func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
-	l, lastIndex, commitIndex := r.leader, r.log.lastIndex(), r.hardState.commit
+func (l *leaderState) contactLaggingFollowers() (hasLaggingFollower bool) {
+	r := l.replica
+	lastIndex, commitIndex := r.log.lastIndex(), r.hardState.commit
 	for _, member := range r.descriptor.Replicas {
-		if member.ReplicaId == r.id || !r.host.isMemberLive(member) {
+		if member.ReplicaId == r.id || !r.host.peerTable.isMemberLive(member) {
 			continue
 		}
 		if follower := l.getFollower(member.ReplicaId); follower.matchIndex < lastIndex || follower.commitIndex < commitIndex {
 			hasLaggingFollower = true
-			if !r.isSnapshotPending(member.ReplicaId) {
-				r.sendHeartbeat(member.ReplicaId)
+			if !r.snapshots.isSnapshotPending(member.ReplicaId) {
+				l.sendHeartbeat(member.ReplicaId)
 			}
 		}
 	}
@@ -129,18 +132,19 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 
 // isNearLogEnd reports whether one round trip can bring a follower from index to the end of the
 // log. Under continuous load, a follower in a distant site never comes closer.
-func (r *replica) isNearLogEnd(index uint64) bool {
-	return index >= r.log.findSuffixStart(maxInflightBytes)
+func (l *leaderState) isNearLogEnd(index uint64) bool {
+	return index >= l.replica.log.findSuffixStart(maxInflightBytes)
 }
 
 // sendHeartbeat contacts one follower. Raft resumes replication when the response arrives.
-func (r *replica) sendHeartbeat(replicaID uint64) {
-	follower := r.leader.getFollower(replicaID)
+func (l *leaderState) sendHeartbeat(replicaID uint64) {
+	r := l.replica
+	follower := l.getFollower(replicaID)
 	follower.mayGetEmptyAppend = true
 	heartbeat := &pb.Message{
 		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.term, Commit: min(follower.matchIndex, r.hardState.commit),
 	}
-	r.describeAcknowledgedEntry(heartbeat, follower.matchIndex)
+	r.history.describeAcknowledgedEntry(heartbeat, follower.matchIndex)
 	r.send(replicaID, heartbeat)
 }
 
@@ -148,7 +152,7 @@ func (r *replica) sendHeartbeat(replicaID uint64) {
 func (r *replica) resynchronizeFollower(replicaID uint64) {
 	if r.leader != nil && r.descriptor.FindReplica(replicaID) != nil {
 		r.leader.getFollower(replicaID).commitIndex = 0
-		r.sendHeartbeat(replicaID)
+		r.leader.sendHeartbeat(replicaID)
 		r.wake()
 	}
 }
@@ -168,7 +172,8 @@ func (r *replica) admitEmptyAppend(replicaID uint64) bool {
 
 // stepDown ends the leadership of a replica that cannot hear a quorum. It then campaigns, which
 // tells the followers that can still hear it to elect another.
-func (r *replica) stepDown() {
+func (l *leaderState) stepDown() {
+	r := l.replica
 	// The first quorum check clears the followers' activity, and the second finds none.
 	for range 2 * raftElectionTimeout {
 		if r.node.BasicStatus().RaftState == raft.StateLeader {
@@ -176,23 +181,25 @@ func (r *replica) stepDown() {
 		}
 	}
 	r.drainReady()
-	r.abandonRequests(r.makeNotLeaderError())
-	r.campaign()
+	r.requests.abandonRequests(r.makeNotLeaderError())
+	r.campaigner.campaign()
 }
 
 // isEligibleSuccessor reports whether member, another replica, is fit to become the leader.
-func (r *replica) isEligibleSuccessor(member *pb.Replica) bool {
-	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.isMemberLive(member) &&
-		!r.host.peers[member.NodeId].declinesLeadership && !r.leader.getFollower(member.ReplicaId).isRegressed
+func (l *leaderState) isEligibleSuccessor(member *pb.Replica) bool {
+	r := l.replica
+	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.peerTable.isMemberLive(member) &&
+		!r.host.peerTable.peers[member.NodeId].declinesLeadership && !l.getFollower(member.ReplicaId).isRegressed
 }
 
 // chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
 // the group, to spread a store's leaderships, and avoids replicas that failed to take over.
-func (r *replica) chooseSuccessor() (successor *pb.Replica) {
-	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !r.isEligibleSuccessor(member) })
+func (l *leaderState) chooseSuccessor() (successor *pb.Replica) {
+	r := l.replica
+	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !l.isEligibleSuccessor(member) })
 	for i := range members {
 		member := members[(r.groupID+uint64(i))%uint64(len(members))]
-		follower := r.leader.getFollower(member.ReplicaId)
+		follower := l.getFollower(member.ReplicaId)
 		if follower.isCaughtUp && !follower.hasFailedTransfer {
 			return member
 		}
@@ -203,20 +210,21 @@ func (r *replica) chooseSuccessor() (successor *pb.Replica) {
 	return successor
 }
 
-func (r *replica) transferToSuccessor() {
-	if successor := r.chooseSuccessor(); successor != nil {
-		r.startTransfer(successor)
+func (l *leaderState) transferToSuccessor() {
+	if successor := l.chooseSuccessor(); successor != nil {
+		l.startTransfer(successor)
 	}
 }
 
-func (r *replica) startTransfer(successor *pb.Replica) {
-	if r.leader.transferTicks > 0 {
+func (l *leaderState) startTransfer(successor *pb.Replica) {
+	r := l.replica
+	if l.transferTicks > 0 {
 		return
 	}
-	r.leader.transferTicks, r.successorNodeID = liveness.TimeoutTicks, successor.NodeId
-	r.leader.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
+	l.transferTicks, r.successorNodeID = liveness.TimeoutTicks, successor.NodeId
+	l.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
 	r.node.TransferLeader(successor.ReplicaId)
-	r.host.markUrgentOutput(r.host.peers[successor.NodeId]) // the transfer waits for its deferred entries
+	r.host.sender.markUrgentOutput(r.host.peerTable.peers[successor.NodeId]) // the transfer waits for its deferred entries
 	r.markDirty()
 	r.wake()
 }
@@ -230,18 +238,19 @@ func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 		if r == nil || r.leader == nil {
 			return
 		}
-		r.updateFollowerProgress()
-		if member := r.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
-			r.startTransfer(member)
+		r.leader.updateFollowerProgress()
+		if member := r.leader.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
+			r.leader.startTransfer(member)
 		}
 	})
 }
 
 // findSuccessorOnNode returns the replica on nodeID if it can take over without a long catch-up.
-func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
+func (l *leaderState) findSuccessorOnNode(nodeID uint32) *pb.Replica {
+	r := l.replica
 	for _, member := range r.descriptor.Replicas {
-		if member.NodeId == nodeID && r.isEligibleSuccessor(member) && !r.isSnapshotPending(member.ReplicaId) &&
-			r.isNearLogEnd(max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
+		if member.NodeId == nodeID && l.isEligibleSuccessor(member) && !r.snapshots.isSnapshotPending(member.ReplicaId) &&
+			l.isNearLogEnd(max(l.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
 			return member
 		}
 	}
@@ -256,7 +265,7 @@ func (h *Host) HandOffLeadership(ctx context.Context) error {
 		remainingCount, err := callOnLoop(h, func() (int, error) {
 			if !h.isDraining {
 				h.isDraining = true
-				h.sendLivenessHeartbeats()
+				h.sender.sendLivenessHeartbeats()
 			}
 			return h.drainLeaderships(), nil
 		})
@@ -278,9 +287,9 @@ func (h *Host) drainLeaderships() (remainingCount int) {
 			continue
 		}
 		r.wake()
-		r.transferToSuccessor()
+		r.leader.transferToSuccessor()
 		for _, member := range r.descriptor.Replicas {
-			if r.isEligibleSuccessor(member) {
+			if r.leader.isEligibleSuccessor(member) {
 				remainingCount++
 				break
 			}

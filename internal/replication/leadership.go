@@ -45,7 +45,8 @@ func (h *Host) GetLeadership(groupID uint64) *Leadership {
 }
 
 // extendLeadership publishes the Leadership after entries, which the replica has just applied.
-func (r *replica) extendLeadership(entries []*raftpb.Entry) {
+func (a *applier) extendLeadership(entries []*raftpb.Entry) {
+	r := a.replica
 	if r.leader == nil || r.applied.term != r.hardState.term {
 		return
 	}
@@ -55,7 +56,7 @@ func (r *replica) extendLeadership(entries []*raftpb.Entry) {
 		index := entries[first].GetIndex()
 		leadership.ID, leadership.FirstGeneration = newRandomID(), r.descriptor.Generation
 		leadership.Term = TermStart{GroupID: r.groupID, Index: index, FirstDigest: r.log.getHistoryDigest(index)}
-		leadership.PrecedingTerms = r.listTermStarts(index - 1)
+		leadership.PrecedingTerms = a.listTermStarts(index - 1)
 	}
 	if second := leadership.Term.Index + 1; leadership.LastIndex < second && second <= r.applied.index {
 		leadership.Term.SecondDigest = r.log.getHistoryDigest(second)
@@ -66,7 +67,8 @@ func (r *replica) extendLeadership(entries []*raftpb.Entry) {
 
 // listTermStarts returns up to precedingTermCount consecutive terms in descending order, from that of lastIndex,
 // which is committed and in the log. It stops where the term history is incomplete.
-func (r *replica) listTermStarts(lastIndex uint64) (terms []TermStart) {
+func (a *applier) listTermStarts(lastIndex uint64) (terms []TermStart) {
+	r := a.replica
 	positions, term := r.log.extendTermHistory(lastIndex).GetPositions(), r.log.findTerm(lastIndex)
 	for offset := len(positions) - 1; offset > 0 && len(terms) < precedingTermCount; offset-- {
 		previous, first := positions[offset-1], positions[offset]
@@ -80,7 +82,7 @@ func (r *replica) listTermStarts(lastIndex uint64) (terms []TermStart) {
 		terms, term = append(terms, start), previous.Term
 	}
 	if term == initialTerm {
-		terms = append(terms, r.parentTerms[:min(len(r.parentTerms), precedingTermCount-len(terms))]...)
+		terms = append(terms, a.parentTerms[:min(len(a.parentTerms), precedingTermCount-len(terms))]...)
 	}
 	return terms
 }

@@ -220,7 +220,7 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 	if storedEnd := min(end, l.evictedIndex+1); low < storedEnd {
 		// Raft reads applied entries only for a follower. It then asks for a snapshot in vain, and
 		// tries again at that follower's next response.
-		if low <= s.replica.applied.index && !s.replica.host.admitCatchUp(l.getEndOffset(storedEnd-1)-startOffset) {
+		if low <= s.replica.applied.index && !s.replica.host.loop.admitCatchUp(l.getEndOffset(storedEnd-1)-startOffset) {
 			return nil, raft.ErrCompacted
 		}
 		span := Span{Start: makeLogKey(l.groupID, low), End: makeLogKey(l.groupID, storedEnd)}

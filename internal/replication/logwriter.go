@@ -45,22 +45,35 @@ func (w logWrite) needsSync() bool { return w.hardState.term != 0 }
 func (r *replica) submitWrite(write logWrite) {
 	write.replica = r
 	r.pendingWriteCount++
-	r.host.logWrites = append(r.host.logWrites, write)
+	r.host.logWriter.logWrites = append(r.host.logWriter.logWrites, write)
+}
+
+// logWriter makes the log writes of all groups durable, and measures the store's syncs.
+type logWriter struct {
+	host                 *Host
+	logQueue             *workQueue[logWrite]
+	logWrites            []logWrite
+	pendingLogWriteCount int
+	logStallTicks        int
+	lastSyncDuration     time.Duration
+	lastSyncTick         uint64
 }
 
 // runLogWriter commits the queued writes of all groups with one sync. While it waits for the disk,
 // the event loop continues and the next writes accumulate.
-func (h *Host) runLogWriter() {
-	for writes := h.logQueue.takeAll(); len(writes) > 0; writes = h.logQueue.takeAll() {
+func (w *logWriter) runLogWriter() {
+	h := w.host
+	for writes := w.logQueue.takeAll(); len(writes) > 0; writes = w.logQueue.takeAll() {
 		startTime := time.Now()
-		if h.ctx.Err() == nil && h.commitLogWrites(writes) == nil {
+		if h.ctx.Err() == nil && w.commitLogWrites(writes) == nil {
 			duration := time.Since(startTime)
-			h.inbox.postTask(func() { h.completeLogWrites(writes, duration) })
+			h.inbox.postTask(func() { w.completeLogWrites(writes, duration) })
 		}
 	}
 }
 
-func (h *Host) commitLogWrites(writes []logWrite) error {
+func (w *logWriter) commitLogWrites(writes []logWrite) error {
+	h := w.host
 	batch := newBatch(h.store.database, nil)
 	needsEvidenceSync := false
 	for i := range writes {
@@ -90,30 +103,31 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 	}
 	if !slices.ContainsFunc(writes, logWrite.needsSync) {
 		if needsEvidenceSync {
-			return h.commitWithCounter(batch)
+			return h.witness.commitWithCounter(batch)
 		}
 		return h.store.commit(batch, pebble.NoSync)
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
 	startTime := time.Now()
-	err := h.commitWithCounter(batch)
+	err := h.witness.commitWithCounter(batch)
 	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
 	h.config.FaultHook.Reach(PointLogAfterSync)
 	return err
 }
 
-func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
-	h.pendingLogWriteCount -= len(writes)
-	h.logStallTicks = 0
+func (w *logWriter) completeLogWrites(writes []logWrite, duration time.Duration) {
+	h := w.host
+	w.pendingLogWriteCount -= len(writes)
+	w.logStallTicks = 0
 	if slices.ContainsFunc(writes, logWrite.needsSync) {
-		h.lastSyncDuration, h.lastSyncTick = duration, h.tickCount
+		w.lastSyncDuration, w.lastSyncTick = duration, h.tickCount
 	}
 	for i := range writes {
 		if written := writes[i].written; written != nil {
 			close(written)
 		}
 		if evidence := writes[i].evidence; evidence != nil {
-			h.recordDurableReplacement(evidence.replacedPins)
+			h.pins.recordDurableReplacement(evidence.replacedPins)
 		}
 		r := writes[i].replica
 		if r == nil {
@@ -135,11 +149,11 @@ func (r *replica) trimLog() {
 	r.log.evict(evictionIndex)
 
 	maxLogBytes := r.host.config.MaxLogBytes
-	if r.runningSnapshotCount > 0 {
+	if r.snapshots.runningSnapshotCount > 0 {
 		maxLogBytes *= snapshotLogFactor
 	}
 	index := r.log.findSuffixStart(maxLogBytes)
-	if r.historyPoll == nil { // A poll needs the digests of replicated entries too.
+	if r.history.historyPoll == nil { // A poll needs the digests of replicated entries too.
 		index = max(index, r.replicatedIndex)
 	}
 	index = min(index, r.applied.index)

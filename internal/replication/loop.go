@@ -23,10 +23,28 @@ const (
 // loopState is the part of a Host that only the event loop uses.
 type loopState struct {
 	tickCount uint64
-	peers     map[uint32]*peer
 	// tombstones holds, for each group whose local replica was deleted, the descriptor that removed it.
 	tombstones     map[uint64]*Descriptor
 	confirmedSpans confirmedSpans
+	lastRequestID  uint64
+	isDraining     bool
+	slowness       liveness.SlownessDetector
+	startTime      time.Time
+}
+
+func newLoopState() loopState {
+	return loopState{
+		tombstones:     map[uint64]*Descriptor{},
+		confirmedSpans: confirmedSpans{},
+		// A proposal ID must not match an entry that an earlier run proposed.
+		lastRequestID: newRandomID() >> 1,
+		startTime:     time.Now(),
+	}
+}
+
+// eventLoop decides when replicas process their input, are ticked and start a round.
+type eventLoop struct {
+	host *Host
 	// dirtyReplicas have input that processReplicas has not handled yet.
 	dirtyReplicas []*replica
 	// awakeReplicas are ticked. The others are quiescent.
@@ -36,45 +54,11 @@ type loopState struct {
 	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
 	commitLatency time.Duration
 	requestBatch  []request
-	lastRequestID uint64
-	earlyMessages []earlyMessage
-	earlyBytes    int
-	// peersWithOutput have a nonempty outbox.
-	peersWithOutput []*peer
-	// hasUrgentOutput is set if the output must not wait for the next round.
-	hasUrgentOutput bool
-	isDraining      bool
-	slownessState
-	failoverState
 	catchUpBudget catchUpBudget
-
-	logWrites            []logWrite
-	pendingLogWriteCount int
-	logStallTicks        int
-
-	snapshotQueue        []snapshotJob
-	sendingSnapshotCount int
-	snapshotSessions     map[uint64]*snapshotSession
-	runningChecksumCount int
-
-	comparisonQueue        []*replica
-	runningComparisonCount int
 }
 
-func newLoopState() loopState {
-	return loopState{
-		peers:            map[uint32]*peer{},
-		tombstones:       map[uint64]*Descriptor{},
-		confirmedSpans:   confirmedSpans{},
-		snapshotSessions: map[uint64]*snapshotSession{},
-		// A proposal ID must not match an entry that an earlier run proposed.
-		lastRequestID: newRandomID() >> 1,
-		slownessState: slownessState{startTime: time.Now()},
-		failoverState: failoverState{pingTimer: time.NewTimer(liveness.PingTickInterval), urgentReplicas: map[*replica]struct{}{}},
-	}
-}
-
-func (h *Host) runEventLoop() {
+func (l *eventLoop) runEventLoop() {
+	h := l.host
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
@@ -90,15 +74,15 @@ func (h *Host) runEventLoop() {
 	defer batchTimer.Stop()
 	syncTimer := time.NewTimer(h.config.BatchInterval)
 	defer syncTimer.Stop()
-	defer h.pingTimer.Stop()
+	defer h.failover.pingTimer.Stop()
 	// While isBatchOpen, requests accumulate in the inbox; they share one entry per group, one
 	// envelope per peer and one sync.
 	isBatchOpen, isHoldingOutput := true, false
-	h.sweepReplicas()
-	h.sendLivenessHeartbeats()
+	l.sweepReplicas()
+	h.sender.sendLivenessHeartbeats()
 	for {
-		if !isHoldingOutput || h.hasUrgentOutput {
-			h.flushOutput()
+		if !isHoldingOutput || h.sender.hasUrgentOutput {
+			l.flushOutput()
 		}
 		var isTick, isPingTick, isSyncDue bool
 		select {
@@ -109,7 +93,7 @@ func (h *Host) runEventLoop() {
 			isSyncDue = true
 		case <-ticker.C:
 			isTick = true
-		case <-h.pingTimer.C:
+		case <-h.failover.pingTimer.C:
 			isPingTick = true
 		case <-h.Failed():
 			return
@@ -122,93 +106,96 @@ func (h *Host) runEventLoop() {
 			task()
 		}
 		for _, received := range envelopes {
-			h.handleEnvelope(received.nodeID, received.envelope)
+			h.router.handleEnvelope(received.nodeID, received.envelope)
 		}
 		if isTick {
-			h.processReplicas()
-			h.handleTick()
+			l.processReplicas()
+			l.handleTick()
 		}
 		if isPingTick {
-			h.processReplicas()
-			h.handlePingTick()
+			l.processReplicas()
+			h.failover.handlePingTick()
 		}
-		h.processReplicas()
+		l.processReplicas()
 		if isSyncDue {
-			h.flushLogWrites()
+			h.logWriter.flushLogWrites()
 		}
-		for !isBatchOpen || h.busyReplicaCount == 0 {
-			if isBatchOpen = h.admitRequests(); !isBatchOpen {
+		for !isBatchOpen || l.busyReplicaCount == 0 {
+			if isBatchOpen = l.admitRequests(); !isBatchOpen {
 				batchTimer.Stop()
 				isHoldingOutput = false
 				break
 			}
-			interval := h.computeBatchInterval()
+			interval := l.computeBatchInterval()
 			batchTimer.Reset(interval)
-			h.processReplicas()
+			l.processReplicas()
 			isHoldingOutput = interval >= minSharedRoundInterval
-			if syncDelay := h.computeSyncDelay(interval); isHoldingOutput && syncDelay > 0 {
-				h.sendEnvelopes()
+			if syncDelay := h.logWriter.computeSyncDelay(interval); isHoldingOutput && syncDelay > 0 {
+				h.sender.sendEnvelopes()
 				syncTimer.Reset(syncDelay)
 			} else {
-				h.flushOutput()
+				l.flushOutput()
 			}
 		}
 	}
 }
 
-func (h *Host) computeBatchInterval() time.Duration {
-	interval := min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
+func (l *eventLoop) computeBatchInterval() time.Duration {
+	h := l.host
+	interval := min(max(l.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
 	return max(interval, min(h.slowness.MedianRoundTrip()*roundTripPercent/100, maxDistantBatchInterval))
 }
 
-func (h *Host) recordRoundLatency(latency time.Duration) {
-	h.commitLatency += (min(latency, 2*roundsPerCommitLatency*maxBatchInterval) - h.commitLatency) / 8
+func (l *eventLoop) recordRoundLatency(latency time.Duration) {
+	l.commitLatency += (min(latency, 2*roundsPerCommitLatency*maxBatchInterval) - l.commitLatency) / 8
 }
 
-func (h *Host) processReplicas() {
+func (l *eventLoop) processReplicas() {
 	// Processing a replica can append others, such as the children of a split.
-	for i := 0; i < len(h.dirtyReplicas); i++ {
-		r := h.dirtyReplicas[i]
+	for i := 0; i < len(l.dirtyReplicas); i++ {
+		r := l.dirtyReplicas[i]
 		r.isDirty = false
 		r.processInput()
 	}
-	clear(h.dirtyReplicas)
-	h.dirtyReplicas = h.dirtyReplicas[:0]
+	clear(l.dirtyReplicas)
+	l.dirtyReplicas = l.dirtyReplicas[:0]
 }
 
 // flushOutput sends before it writes, so that the leader's sync overlaps the round trip.
-func (h *Host) flushOutput() {
-	h.hasUrgentOutput = false
-	h.sendEnvelopes()
-	h.flushLogWrites()
+func (l *eventLoop) flushOutput() {
+	h := l.host
+	h.sender.hasUrgentOutput = false
+	h.sender.sendEnvelopes()
+	h.logWriter.flushLogWrites()
 }
 
-func (h *Host) flushLogWrites() {
-	h.attachEvidence()
-	if len(h.logWrites) > 0 {
-		h.pendingLogWriteCount += len(h.logWrites)
-		h.logQueue.push(h.logWrites...)
-		clear(h.logWrites)
-		h.logWrites = h.logWrites[:0]
+func (w *logWriter) flushLogWrites() {
+	w.host.witness.attachEvidence()
+	if len(w.logWrites) > 0 {
+		w.pendingLogWriteCount += len(w.logWrites)
+		w.logQueue.push(w.logWrites...)
+		clear(w.logWrites)
+		w.logWrites = w.logWrites[:0]
 	}
 }
 
-func (h *Host) handleTick() {
+func (l *eventLoop) handleTick() {
+	h := l.host
 	h.tickCount++
-	if h.pendingLogWriteCount > 0 {
-		if h.logStallTicks++; h.logStallTicks == diskStallTicks {
+	if h.logWriter.pendingLogWriteCount > 0 {
+		if h.logWriter.logStallTicks++; h.logWriter.logStallTicks == diskStallTicks {
 			h.config.Logger.Error("log sync is stalled; sending nothing until it completes", "duration", diskStallTicks*tickInterval)
 		}
 	}
-	h.expirePeers()
-	h.tickEvidence()
+	h.peerTable.expirePeers()
+	h.witness.tickEvidence()
 	h.detectSlowness()
-	h.expireEarlyMessages()
+	h.router.expireEarlyMessages()
 	if h.tickCount%sweepIntervalTicks == 0 {
-		h.sweepReplicas()
+		l.sweepReplicas()
 	}
-	awakeReplicas := h.awakeReplicas
-	h.awakeReplicas = nil
+	awakeReplicas := l.awakeReplicas
+	l.awakeReplicas = nil
 	for _, r := range awakeReplicas {
 		r.isAwake = false
 		if r.tick() {
@@ -217,22 +204,23 @@ func (h *Host) handleTick() {
 		r.markDirty()
 	}
 	if h.tickCount%liveness.HeartbeatIntervalTicks == 0 {
-		h.sendLivenessHeartbeats()
+		h.sender.sendLivenessHeartbeats()
 	}
 }
 
 // sweepReplicas is the only periodic work for quiescent replicas. It renews the subscriptions to
 // their peers' liveness, compares the voters with the desired ones and updates the gauges.
-func (h *Host) sweepReplicas() {
+func (l *eventLoop) sweepReplicas() {
+	h := l.host
 	var leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
 	for _, r := range h.replicaTable.ordered {
 		if h.tickCount%liveness.SubscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
-			r.requestMajorityDigest(h.tickCount / liveness.SubscriptionRenewalTicks)
+			r.comparer.requestMajorityDigest(h.tickCount / liveness.SubscriptionRenewalTicks)
 		}
 		if r.leader != nil {
 			leaderCount++
-			r.reconcileMembership()
+			r.leader.reconcileMembership()
 		} else if r.leaderID == 0 {
 			leaderlessCount++
 		}
@@ -245,7 +233,7 @@ func (h *Host) sweepReplicas() {
 	}
 	h.metrics.replicas.Set(float64(len(h.replicaTable.ordered)))
 	h.metrics.leaders.Set(float64(leaderCount))
-	h.metrics.awakeReplicas.Set(float64(len(h.awakeReplicas)))
+	h.metrics.awakeReplicas.Set(float64(len(l.awakeReplicas)))
 	h.metrics.leaderlessReplicas.Set(float64(leaderlessCount))
 	h.metrics.unverifiedReplicas.Set(float64(unverifiedCount))
 	h.metrics.unconfirmedReplicas.Set(float64(unconfirmedCount))

@@ -17,22 +17,23 @@ func (h *Host) SetCell(ctx context.Context, descriptor *Descriptor, cellID uint3
 		&pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_SetCellId{SetCellId: cellID}})
 }
 
-func (r *replica) applyCellChange(entry *raftpb.Entry, cellID uint32) {
-	batch := r.newHostCommandBatch()
-	batch.descriptor = r.makeNextDescriptor(entry)
+func (a *applier) applyCellChange(entry *raftpb.Entry, cellID uint32) {
+	r := a.replica
+	batch := a.newHostCommandBatch()
+	batch.descriptor = a.makeNextDescriptor(entry)
 	batch.descriptor.CellId = cellID
-	r.commitHostCommand(entry, batch)
+	a.commitHostCommand(entry, batch)
 	r.publishStatus()
 	if r.leader != nil {
-		r.reconcileMembership()
+		r.leader.reconcileMembership()
 	}
 }
 
 // reconcileMembership proposes the next step towards the desired voters: add learners, swap them
 // with voters of their sites in a joint configuration, leave it. It keeps no state between steps,
 // so any leader can continue.
-func (r *replica) reconcileMembership() {
-	l := r.leader
+func (l *leaderState) reconcileMembership() {
+	r := l.replica
 	// Raft refuses a configuration change until the entries of earlier terms are applied.
 	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term || !r.may(canServe) {
 		return
@@ -40,34 +41,35 @@ func (r *replica) reconcileMembership() {
 	var next *pb.Reconfiguration
 	switch {
 	case !isJoint(r.descriptor):
-		next = planReconfiguration(r.descriptor, r.findDesiredVoters(), r.host.findLiveStoreID,
+		next = planReconfiguration(r.descriptor, l.findDesiredVoters(), r.host.peerTable.findLiveStoreID,
 			func(learner *pb.Replica) bool {
-				return l.getFollower(learner.ReplicaId).isCaughtUp && r.isKnownConfirmed(learner)
+				return l.getFollower(learner.ReplicaId).isCaughtUp && l.isKnownConfirmed(learner)
 			})
-		r.pollUnconfirmedLearners()
+		l.pollUnconfirmedLearners()
 	case election.IsIncomingVoter(r.descriptor.FindReplica(r.id)):
 		next = planJointExit(r.descriptor)
 	default:
 		r.wake()
-		r.transferToSuccessor()
+		l.transferToSuccessor()
 	}
 	if next != nil {
 		l.isReconfiguring = true
 		command := &pb.HostCommand{ExpectedGeneration: r.descriptor.Generation, Operation: &pb.HostCommand_Reconfiguration{Reconfiguration: next}}
-		r.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
+		r.requests.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
 	}
 }
 
 // isKnownConfirmed reports whether the live member has shown the leader that its present run is confirmed. With a
 // site and one more voter down, an election needs five confirmed voters, and only a leader can confirm one.
-func (r *replica) isKnownConfirmed(member *pb.Replica) bool {
-	return r.leader.getFollower(member.ReplicaId).confirmedRunID == r.host.peers[member.NodeId].runID
+func (l *leaderState) isKnownConfirmed(member *pb.Replica) bool {
+	return l.getFollower(member.ReplicaId).confirmedRunID == l.replica.host.peerTable.peers[member.NodeId].runID
 }
 
 // pollUnconfirmedLearners sends the request of a quorum read, which a learner answers only once it is confirmed and compared.
-func (r *replica) pollUnconfirmedLearners() {
+func (l *leaderState) pollUnconfirmedLearners() {
+	r := l.replica
 	for _, member := range r.descriptor.Replicas {
-		if member.Role == pb.Role_ROLE_LEARNER && r.host.isMemberLive(member) && !r.isKnownConfirmed(member) {
+		if member.Role == pb.Role_ROLE_LEARNER && r.host.peerTable.isMemberLive(member) && !l.isKnownConfirmed(member) {
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_POSITION_REQUEST})
 			r.wake()
 		}
@@ -79,14 +81,15 @@ func (r *replica) recordConfirmedRun(replicaID uint64) {
 	if r.leader == nil {
 		return
 	}
-	if p := r.host.peers[r.findNodeID(replicaID)]; p != nil {
+	if p := r.host.peerTable.peers[r.findNodeID(replicaID)]; p != nil {
 		r.leader.getFollower(replicaID).confirmedRunID = p.runID
 	}
 }
 
 // findDesiredVoters returns the application's choice if it is valid, and otherwise the nodes of the
 // present voters, whose stores may still need to be replaced.
-func (r *replica) findDesiredVoters() []Member {
+func (l *leaderState) findDesiredVoters() []Member {
+	r := l.replica
 	desired := r.host.config.Application.DesiredVoters(r.descriptor)
 	present := make([]Member, 0, len(r.descriptor.Replicas))
 	for _, member := range r.descriptor.Replicas {
@@ -98,7 +101,7 @@ func (r *replica) findDesiredVoters() []Member {
 		return present
 	}
 	for _, member := range desired {
-		r.host.subscribeToPeer(member.NodeID)
+		r.host.peerTable.subscribeToPeer(member.NodeID)
 	}
 	return desired
 }
@@ -237,19 +240,20 @@ func makeConfChange(before, after []*pb.Replica) *raftpb.ConfChangeV2 {
 	return change
 }
 
-func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.Reconfiguration) {
-	previous, next := r.descriptor, r.makeNextDescriptor(entry)
+func (a *applier) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.Reconfiguration) {
+	r := a.replica
+	previous, next := r.descriptor, a.makeNextDescriptor(entry)
 	next.Replicas, next.NextReplicaId = reconfiguration.Replicas, reconfiguration.NextReplicaId
 	if r.leader != nil {
-		r.announceRemovals(next)
+		r.leader.announceRemovals(next)
 	}
 	if next.HasRemoved(r.id) {
 		r.retire(next)
 		return
 	}
-	batch := r.newHostCommandBatch()
+	batch := a.newHostCommandBatch()
 	batch.descriptor = next
-	r.commitHostCommand(entry, batch)
+	a.commitHostCommand(entry, batch)
 	if change := makeConfChange(previous.Replicas, next.Replicas); isJoint(previous) || isJoint(next) {
 		r.node.ApplyConfChange(change)
 	} else {
@@ -263,7 +267,7 @@ func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.
 	r.subscribeToMembers()
 	r.drainReady()
 	if next.HasRemoved(r.leaderID) {
-		r.forgetLeader()
+		r.campaigner.forgetLeader()
 	}
 	if r.leader != nil {
 		r.getLogger().Debug("membership changed", "generation", next.Generation, "voter_node_ids", next.VoterNodeIDs())

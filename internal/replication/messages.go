@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,17 +41,17 @@ func (r *replica) rememberNode(replicaID uint64, nodeID uint32) {
 
 func (r *replica) send(toReplicaID uint64, message *pb.Message) {
 	if nodeID := r.findNodeID(toReplicaID); nodeID != 0 {
-		r.host.queueMessage(nodeID, r.addressMessage(toReplicaID, message))
+		r.host.sender.queueMessage(nodeID, r.addressMessage(toReplicaID, message))
 		if r.leaderID == 0 {
-			r.host.hasUrgentOutput = true
+			r.host.sender.hasUrgentOutput = true
 		}
 	}
 }
 
 // sendDeferred is send for a message that waits for the next envelope to its recipient's store.
 func (r *replica) sendDeferred(toReplicaID uint64, message *pb.Message) {
-	if p := r.host.peers[r.findNodeID(toReplicaID)]; p != nil {
-		r.host.addToOutbox(p, r.addressMessage(toReplicaID, message))
+	if p := r.host.peerTable.peers[r.findNodeID(toReplicaID)]; p != nil {
+		r.host.sender.addToOutbox(p, r.addressMessage(toReplicaID, message))
 	}
 }
 
@@ -68,11 +69,6 @@ func (r *replica) broadcast(kind pb.MessageKind) {
 	}
 }
 
-func (h *Host) reply(nodeID uint32, request, response *pb.Message) {
-	response.GroupId, response.FromReplicaId, response.ToReplicaId = request.GroupId, request.ToReplicaId, request.FromReplicaId
-	h.queueMessage(nodeID, response)
-}
-
 // expectsReply reports whether the sender repeats message until its recipient exists or is removed.
 func expectsReply(message *pb.Message) bool {
 	switch message.Kind {
@@ -87,13 +83,21 @@ func expectsReply(message *pb.Message) bool {
 	return false
 }
 
-func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
+// messageRouter delivers received messages, and holds those whose replica a split is about to create.
+type messageRouter struct {
+	host          *Host
+	earlyMessages []earlyMessage
+	earlyBytes    int
+}
+
+func (m *messageRouter) routeMessage(nodeID uint32, message *pb.Message) {
+	h := m.host
 	switch message.Kind {
 	case pb.MessageKind_KIND_SUCCESSOR_REQUEST:
-		h.handleSuccessorRequest(nodeID, message)
+		m.handleSuccessorRequest(nodeID, message)
 		return
 	case pb.MessageKind_KIND_SUCCESSOR_RESPONSE:
-		h.handleSuccessorResponse(nodeID, message)
+		m.handleSuccessorResponse(nodeID, message)
 		return
 	}
 	r := h.replicaTable.byGroupID[message.GroupId]
@@ -114,43 +118,45 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 	}
 	switch {
 	case descriptor != nil && (descriptor.HasRemoved(message.FromReplicaId) || descriptor.HasRemoved(message.ToReplicaId)):
-		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor})
+		h.sender.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor})
 	case r != nil || len(h.replicaTable.ordered) == 0:
-		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
-	case h.earlyBytes < maxEarlyMessageBytes:
-		h.earlyMessages = append(h.earlyMessages, earlyMessage{nodeID, message, h.tickCount + earlyMessageTicks})
-		h.earlyBytes += estimateMessageSize(message)
+		h.sender.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
+	case m.earlyBytes < maxEarlyMessageBytes:
+		m.earlyMessages = append(m.earlyMessages, earlyMessage{nodeID, message, h.tickCount + earlyMessageTicks})
+		m.earlyBytes += estimateMessageSize(message)
 	}
 }
 
 // takeEarlyMessages removes and returns the early messages that match.
-func (h *Host) takeEarlyMessages(matches func(earlyMessage) bool) (taken []earlyMessage) {
-	h.earlyMessages = slices.DeleteFunc(h.earlyMessages, func(early earlyMessage) bool {
+func (m *messageRouter) takeEarlyMessages(matches func(earlyMessage) bool) (taken []earlyMessage) {
+	m.earlyMessages = slices.DeleteFunc(m.earlyMessages, func(early earlyMessage) bool {
 		if !matches(early) {
 			return false
 		}
 		taken = append(taken, early)
-		h.earlyBytes -= estimateMessageSize(early.message)
+		m.earlyBytes -= estimateMessageSize(early.message)
 		return true
 	})
 	return taken
 }
 
-func (h *Host) deliverEarlyMessages() {
-	deliverable := h.takeEarlyMessages(func(early earlyMessage) bool { return h.replicaTable.byGroupID[early.message.GroupId] != nil })
+func (m *messageRouter) deliverEarlyMessages() {
+	h := m.host
+	deliverable := m.takeEarlyMessages(func(early earlyMessage) bool { return h.replicaTable.byGroupID[early.message.GroupId] != nil })
 	for _, early := range deliverable {
-		h.routeMessage(early.nodeID, early.message)
+		m.routeMessage(early.nodeID, early.message)
 	}
 	// They do not prove that their sender still leads: a later step-down was not kept.
 	for _, early := range deliverable {
-		h.replicaTable.byGroupID[early.message.GroupId].suspectLeader()
+		h.replicaTable.byGroupID[early.message.GroupId].campaigner.suspectLeader()
 	}
 }
 
-func (h *Host) expireEarlyMessages() {
-	h.deliverEarlyMessages()
-	for _, early := range h.takeEarlyMessages(func(early earlyMessage) bool { return early.expiryTick <= h.tickCount }) {
-		h.reply(early.nodeID, early.message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
+func (m *messageRouter) expireEarlyMessages() {
+	h := m.host
+	m.deliverEarlyMessages()
+	for _, early := range m.takeEarlyMessages(func(early earlyMessage) bool { return early.expiryTick <= h.tickCount }) {
+		h.sender.reply(early.nodeID, early.message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
 	}
 }
 
@@ -161,51 +167,51 @@ func (r *replica) handleMessage(message *pb.Message) {
 			r.handleRaftMessage(message)
 		}
 	case pb.MessageKind_KIND_PROBE:
-		r.recordReportedPosition(message)
+		r.campaigner.recordReportedPosition(message)
 		r.resynchronizeFollower(message.FromReplicaId)
 	case pb.MessageKind_KIND_POSITION_REQUEST:
-		r.handlePositionRequest(message)
+		r.quorumReads.handlePositionRequest(message)
 	case pb.MessageKind_KIND_POSITION_RESPONSE:
 		r.recordConfirmedRun(message.FromReplicaId)
-		r.handlePositionResponse(message)
+		r.quorumReads.handlePositionResponse(message)
 	case pb.MessageKind_KIND_TERM_REQUEST:
-		r.handleTermRequest(message)
+		r.voter.handleTermRequest(message)
 	case pb.MessageKind_KIND_TERM_RESPONSE:
-		r.handleTermResponse(message)
+		r.voter.handleTermResponse(message)
 	case pb.MessageKind_KIND_CONFIRMATION_REQUEST:
-		r.handleConfirmationRequest(message.FromReplicaId, message.Nonce)
+		r.voter.handleConfirmationRequest(message.FromReplicaId, message.Nonce)
 	case pb.MessageKind_KIND_VOTE_CHECK_REQUEST:
-		r.handleVoteCheckRequest(message)
+		r.voter.handleVoteCheckRequest(message)
 	case pb.MessageKind_KIND_VOTE_CHECK_RESPONSE:
-		r.handleVoteCheckResponse(message)
+		r.voter.handleVoteCheckResponse(message)
 	case pb.MessageKind_KIND_LOG_REGRESSED:
-		r.handleRegressedLog(message)
+		r.history.handleRegressedLog(message)
 	case pb.MessageKind_KIND_COMMIT_MISSING:
-		r.handleMissingCommit(message)
+		r.history.handleMissingCommit(message)
 	case pb.MessageKind_KIND_SNAPSHOT_REQUEST:
 		// A node's new store answers in the name of its former replica, and is no witness of that replica's history.
-		if member := r.descriptor.FindReplica(message.FromReplicaId); member != nil && r.host.isMemberLive(member) {
-			r.recordHistory(message.FromReplicaId, nil)
+		if member := r.descriptor.FindReplica(message.FromReplicaId); member != nil && r.host.peerTable.isMemberLive(member) {
+			r.history.recordHistory(message.FromReplicaId, nil)
 		}
-		r.handleSnapshotRequest(message.FromReplicaId)
+		r.snapshots.handleSnapshotRequest(message.FromReplicaId)
 	case pb.MessageKind_KIND_DESCRIPTOR_NOTICE:
 		r.learnDescriptor(message.GroupDescriptor)
 	case pb.MessageKind_KIND_CHECKSUM_RESULT:
-		r.handleChecksumResult(message)
+		r.comparer.handleChecksumResult(message)
 	case pb.MessageKind_KIND_CHECKSUM_VERDICT:
-		r.handleMajorityDigest(message)
+		r.comparer.handleMajorityDigest(message)
 	case pb.MessageKind_KIND_COMPARISON_REQUEST:
-		r.handleComparisonRequest()
+		r.comparer.handleComparisonRequest()
 	case pb.MessageKind_KIND_HISTORY_REQUEST:
-		r.handleHistoryRequest(message)
+		r.history.handleHistoryRequest(message)
 	case pb.MessageKind_KIND_HISTORY_RESPONSE:
-		r.handleHistoryResponse(message)
+		r.history.handleHistoryResponse(message)
 	case pb.MessageKind_KIND_STEP_DOWN:
 		if message.FromReplicaId == r.leaderID {
-			r.suspectLeader()
+			r.campaigner.suspectLeader()
 		}
 	case pb.MessageKind_KIND_CHECKSUM_REMINDER:
-		r.reportChecksum(message.FromReplicaId, message.Nonce)
+		r.comparer.reportChecksum(message.FromReplicaId, message.Nonce)
 	}
 }
 
@@ -216,29 +222,29 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 	switch messageType := raftpb.MessageType(message.RaftType); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.Term >= r.hardState.term {
-			if !r.checkLeaderMessage(message) {
+			if !r.history.checkLeaderMessage(message) {
 				return
 			}
-			r.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
+			r.campaigner.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
 			if len(message.Entries) > 0 || len(message.Context) > 0 {
-				r.recordLeaderActivity(r.findNodeID(message.FromReplicaId))
+				r.campaigner.recordLeaderActivity(r.findNodeID(message.FromReplicaId))
 			}
 			if messageType == raftpb.MsgHeartbeat {
-				r.detectRegressedLog(message)
+				r.history.detectRegressedLog(message)
 			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if isSteady && r.leader != nil {
-			if !r.checkFollowerCommit(message) {
+			if !r.history.checkFollowerCommit(message) {
 				return
 			}
 			r.leader.getFollower(message.FromReplicaId).commitIndex = message.Commit
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.prepareForVoteRequest(message)
+		r.campaigner.prepareForVoteRequest(message)
 		isSteady = false
 	case raftpb.MsgVoteResp:
-		r.handleVoteResponse(message)
+		r.voter.handleVoteResponse(message)
 		return
 	case raftpb.MsgTimeoutNow:
 		if !r.may(canCampaign) {
@@ -254,4 +260,49 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 	if !isSteady {
 		r.drainReady()
 	}
+}
+
+func (m *messageRouter) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
+	h := m.host
+	p := h.peerTable.observePeer(nodeID, envelope.Sender)
+	if p == nil {
+		return
+	}
+	if h.resumption.isFromResumedProcess(p, envelope) {
+		h.resumption.refuseEnvelope(p, envelope)
+		return
+	}
+	h.slowness.RecordEnvelope(time.Since(h.startTime))
+	if envelope.IsPing {
+		h.sender.markUrgentOutput(p)
+	}
+	if heartbeat := envelope.Liveness; heartbeat != nil {
+		p.declinesLeadership = heartbeat.DeclinesLeadership
+		p.payload = heartbeat.Payload
+		p.ReadLatencyFields(heartbeat, time.Since(h.startTime), &h.slowness)
+		h.witness.handleEvidence(p, heartbeat.Evidence)
+		if heartbeat.IsSubscribed {
+			p.RecordRemoteSubscription(h.tickCount)
+		}
+	}
+	h.witness.observeSyncCount(p, envelope.SyncCount)
+	if slices.ContainsFunc(envelope.Messages, func(message *pb.Message) bool { return len(message.Entries) > 0 }) {
+		p.awaitsAcknowledgment = true
+	}
+	ignoresRaft := h.pins.ignoresRaftMessages(nodeID)
+	for _, message := range envelope.Messages {
+		if !ignoresRaft || message.Kind != pb.MessageKind_KIND_RAFT {
+			m.routeMessage(nodeID, message)
+		}
+	}
+	if envelope.Sequence != p.lastSequence+1 {
+		// A leader repeats what a member needs, but nobody repeats the news that a quiescent replica
+		// was removed or that its leader has stepped down.
+		for _, r := range h.replicaTable.ordered {
+			if r.leaderNodeID == nodeID {
+				r.campaigner.suspectLeader()
+			}
+		}
+	}
+	p.lastSequence = envelope.Sequence
 }

@@ -139,11 +139,12 @@ func (h *Host) CommitMarker(ctx context.Context, groupID uint64, payload []byte)
 	return h.executeHostCommand(ctx, groupID, &pb.HostCommand{Operation: &pb.HostCommand_Marker{Marker: payload}})
 }
 
-func (r *replica) applyMarker(entry *raftpb.Entry, payload []byte) {
+func (a *applier) applyMarker(entry *raftpb.Entry, payload []byte) {
+	r := a.replica
 	if r.changeDigests.getLatest().Value == 0 {
 		r.changeDigests.advance(entry.GetIndex(), ChangeDigest{Index: entry.GetIndex(), Value: initialChangeDigest})
 	}
-	r.commitHostCommand(entry, r.newHostCommandBatch())
+	a.commitHostCommand(entry, a.newHostCommandBatch())
 	h := r.host
 	view, err := h.openView(r.descriptor)
 	failStoreOnError(err)
@@ -154,7 +155,8 @@ func (r *replica) applyMarker(entry *raftpb.Entry, payload []byte) {
 }
 
 // importObserverState makes the observer's part of a snapshot durable. An ingestion does not sync earlier commits.
-func (h *Host) importObserverState(offer *pb.SnapshotOffer, parts [][]byte) error {
+func (s *snapshotReceiver) importObserverState(offer *pb.SnapshotOffer, parts [][]byte) error {
+	h := s.host
 	if err := h.config.Observer.ImportState(h, offer.GroupDescriptor, offer.Applied.Index, parts); err != nil {
 		return err
 	}

@@ -56,17 +56,25 @@ func isPinned(witnesses []*pb.PinnedWitness, nodeID uint32) bool {
 	return slices.ContainsFunc(witnesses, func(witness *pb.PinnedWitness) bool { return witness.NodeId == nodeID })
 }
 
+// pinManager maintains the store's witnessPins, and decides whose Raft messages they exclude.
+type pinManager struct {
+	host    *Host
+	pinSets witnessPins
+}
+
 // discardPins is for a store that a witness has contradicted, or that an operator has attested.
-func (e *evidence) discardPins() {
-	e.pins = witnessPins{}
+func (m *pinManager) discardPins() {
+	e := &m.host.witness.evidence
+	m.pinSets = witnessPins{}
 	e.state.PinnedWitnesses = nil
 	e.needsSync = true
 }
 
-func (h *Host) isProvedByPinnedWitnesses() bool {
+func (m *pinManager) isProvedByPinnedWitnesses() bool {
+	h := m.host
 	agreeingCount := 0
-	for _, witness := range h.evidence.pins.initial {
-		if p := h.peers[witness.NodeId]; p != nil && p.runID == witness.RunId && h.evidence.comparisons[p.storeID] == counterAgrees {
+	for _, witness := range m.pinSets.initial {
+		if p := h.peerTable.peers[witness.NodeId]; p != nil && p.runID == witness.RunId && h.witness.evidence.comparisons[p.storeID] == counterAgrees {
 			agreeingCount++
 		}
 	}
@@ -74,9 +82,10 @@ func (h *Host) isProvedByPinnedWitnesses() bool {
 }
 
 // listFollowingPeers returns the peers that follow the store's counter, by ascending node ID.
-func (h *Host) listFollowingPeers() (following []*pb.PinnedWitness) {
-	for nodeID, p := range h.peers {
-		if h.isPeerWitnessing(p) {
+func (m *pinManager) listFollowingPeers() (following []*pb.PinnedWitness) {
+	h := m.host
+	for nodeID, p := range h.peerTable.peers {
+		if h.witness.isPeerWitnessing(p) {
 			following = append(following, &pb.PinnedWitness{NodeId: nodeID, RunId: p.runID})
 		}
 	}
@@ -85,10 +94,11 @@ func (h *Host) listFollowingPeers() (following []*pb.PinnedWitness) {
 }
 
 // updatePins keeps the pins of a store without a quorum, so that they outlast the stop of a second voter.
-func (h *Host) updatePins() {
-	e := &h.evidence
-	e.pins.binding = slices.DeleteFunc(e.pins.binding, h.isPinSetReleased)
-	following, pinned := h.listFollowingPeers(), e.state.PinnedWitnesses
+func (m *pinManager) updatePins() {
+	h := m.host
+	e := &h.witness.evidence
+	m.pinSets.binding = slices.DeleteFunc(m.pinSets.binding, m.isPinSetReleased)
+	following, pinned := m.listFollowingPeers(), e.state.PinnedWitnesses
 	switch {
 	case slices.EqualFunc(following, pinned, (*pb.PinnedWitness).EqualVT):
 		return
@@ -99,50 +109,52 @@ func (h *Host) updatePins() {
 	default:
 		return
 	}
-	e.pins.replace(e.state.PinnedWitnesses)
+	m.pinSets.replace(e.state.PinnedWitnesses)
 	e.needsSync = true
 }
 
 // recordDurableReplacement follows the sync of an EvidenceState that holds none of sets.
-func (h *Host) recordDurableReplacement(sets []*pinSet) {
+func (m *pinManager) recordDurableReplacement(sets []*pinSet) {
 	for _, set := range sets {
-		set.releaseSyncCount = cmp.Or(set.releaseSyncCount, h.evidence.syncCount.Load())
+		set.releaseSyncCount = cmp.Or(set.releaseSyncCount, m.host.witness.evidence.syncCount.Load())
 	}
 }
 
 // isPinSetReleased reports whether set can prove no copy of the store any more.
-func (h *Host) isPinSetReleased(set *pinSet) bool {
+func (m *pinManager) isPinSetReleased(set *pinSet) bool {
+	h := m.host
 	if set.releaseSyncCount == 0 {
 		return false
 	}
 	unawareCount := 0
 	for _, witness := range set.witnesses {
-		p := h.peers[witness.NodeId]
+		p := h.peerTable.peers[witness.NodeId]
 		hasRestarted := p != nil && p.IsLive() && p.runID != witness.RunId
 		hasLaterCounter := p != nil && p.witnessedRunID == h.identity.RunId && p.witnessedSyncCount >= set.releaseSyncCount
 		if !hasRestarted && !hasLaterCounter {
 			unawareCount++
 		}
 	}
-	return !proof.IsHiddenFrom(unawareCount) || h.isHiddenFrom(set) && h.hasReplacedWitnesses()
+	return !proof.IsHiddenFrom(unawareCount) || m.isHiddenFrom(set) && m.hasReplacedWitnesses()
 }
 
 // hasReplacedWitnesses reports whether five voters of every group follow a store whose four pinned witnesses are silent.
 // A group has only four other voters, so one of those witnesses was replaced. A learner or a former voter shows nothing
 // of the kind. The store takes no Raft message, so it learns of new voters from its fork polls.
-func (h *Host) hasReplacedWitnesses() bool {
-	following := h.listFollowingPeers()
-	return len(following) > proof.RunningWitnessCount && !slices.ContainsFunc(h.replicaTable.ordered, func(r *replica) bool {
-		voterNodeIDs := appendVoterNodeIDs(slices.Clone(r.forkPoll.nodeIDs), r.descriptor)
+func (m *pinManager) hasReplacedWitnesses() bool {
+	following := m.listFollowingPeers()
+	return len(following) > proof.RunningWitnessCount && !slices.ContainsFunc(m.host.replicaTable.ordered, func(r *replica) bool {
+		voterNodeIDs := appendVoterNodeIDs(slices.Clone(r.history.forkPoll.nodeIDs), r.descriptor)
 		followingNodeIDs := slices.DeleteFunc(voterNodeIDs, func(nodeID uint32) bool { return !isPinned(following, nodeID) })
 		return r.may(canRespond) && len(followingNodeIDs) <= proof.RunningWitnessCount
 	})
 }
 
-func (h *Host) isHiddenFrom(set *pinSet) bool {
+func (m *pinManager) isHiddenFrom(set *pinSet) bool {
+	h := m.host
 	silentCount := 0
 	for _, witness := range set.witnesses {
-		if p := h.peers[witness.NodeId]; p == nil || !h.isPeerWitnessing(p) {
+		if p := h.peerTable.peers[witness.NodeId]; p == nil || !h.witness.isPeerWitnessing(p) {
 			silentCount++
 		}
 	}
@@ -150,14 +162,14 @@ func (h *Host) isHiddenFrom(set *pinSet) bool {
 }
 
 // isSuspended reports whether the store takes no Raft message, because four of its pinned witnesses are silent.
-func (h *Host) isSuspended() bool {
-	return slices.ContainsFunc(h.evidence.pins.binding, h.isHiddenFrom)
+func (m *pinManager) isSuspended() bool {
+	return slices.ContainsFunc(m.pinSets.binding, m.isHiddenFrom)
 }
 
-func (h *Host) ignoresRaftMessages(nodeID uint32) bool {
-	return h.isSuspended() || slices.ContainsFunc(h.evidence.pins.binding, func(set *pinSet) bool { return !isPinned(set.witnesses, nodeID) })
+func (m *pinManager) ignoresRaftMessages(nodeID uint32) bool {
+	return m.isSuspended() || slices.ContainsFunc(m.pinSets.binding, func(set *pinSet) bool { return !isPinned(set.witnesses, nodeID) })
 }
 
 func (r *replica) canReachQuorum() bool {
-	return election.HasQuorum(r.descriptor, r.host.isMemberLive) && !r.host.isSuspended()
+	return election.HasQuorum(r.descriptor, r.host.peerTable.isMemberLive) && !r.host.pins.isSuspended()
 }

@@ -34,17 +34,19 @@ func (p *proposal) fail(err error) {
 	}
 }
 
-func (r *replica) newProposal() *proposal {
+func (t *requestTracker) newProposal() *proposal {
+	r := t.replica
 	r.host.lastRequestID++
 	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount, startTime: time.Now()}
 }
 
 // submitProposal registers p before propose hands it to Raft, so that it is completed even if the
 // store fails there. Raft refuses a leader's proposal only if too many bytes are unapplied.
-func (r *replica) submitProposal(p *proposal, propose func() error) {
-	r.proposals = append(r.proposals, p)
+func (t *requestTracker) submitProposal(p *proposal, propose func() error) {
+	r := t.replica
+	t.proposals = append(t.proposals, p)
 	if propose() != nil {
-		r.failProposals(ErrOverloaded, func(other *proposal) bool { return other == p })
+		t.failProposals(ErrOverloaded, func(other *proposal) bool { return other == p })
 		return
 	}
 	r.host.metrics.entries.Inc()
@@ -53,27 +55,29 @@ func (r *replica) submitProposal(p *proposal, propose func() error) {
 }
 
 // proposeCommands proposes a prefix of the queued requests as one entry.
-func (r *replica) proposeCommands() {
-	requests, count, bodyLength := r.queuedRequests, 0, 0
+func (t *requestTracker) proposeCommands() {
+	r := t.replica
+	requests, count, bodyLength := t.queuedRequests, 0, 0
 	for count < len(requests) && requests[count].hostCommand == nil && bodyLength < maxEntryBytes {
 		bodyLength += binary.MaxVarintLen32 + len(requests[count].command)
 		count++
 	}
-	r.queuedRequests = requests[count:]
-	p := r.newProposal()
+	t.queuedRequests = requests[count:]
+	p := t.newProposal()
 	p.callbacks = make([]func(any, error), count)
-	data := makeCommandsHeader(p.id, r.host.estimateCommitTimeMs(), bodyLength)
+	data := makeCommandsHeader(p.id, r.host.loop.estimateCommitTimeMs(), bodyLength)
 	for i, request := range requests[:count] {
 		data = appendField(data, request.command)
 		p.callbacks[i] = request.onResult
 	}
 	r.host.metrics.commands.Add(float64(count))
-	r.submitProposal(p, func() error { return r.node.Propose(data) })
+	t.submitProposal(p, func() error { return r.node.Propose(data) })
 }
 
 // estimateCommitTimeMs returns zero, or the time at which an entry that is proposed now reaches a quorum. That is half
 // a round trip from both the proposal and the acknowledgment, which allows for the error of the cluster time.
-func (h *Host) estimateCommitTimeMs() int64 {
+func (l *eventLoop) estimateCommitTimeMs() int64 {
+	h := l.host
 	timeMs := h.config.Observer.ReadProposalTimeMs()
 	if timeMs == 0 {
 		return 0
@@ -82,15 +86,16 @@ func (h *Host) estimateCommitTimeMs() int64 {
 }
 
 // proposeHostCommand proposes command; done may be nil.
-func (r *replica) proposeHostCommand(command *pb.HostCommand, done func(any, error)) {
-	p := r.newProposal()
+func (t *requestTracker) proposeHostCommand(command *pb.HostCommand, done func(any, error)) {
+	r := t.replica
+	p := t.newProposal()
 	if done != nil {
 		p.callbacks = append(p.callbacks, done)
 	}
 	body, err := command.MarshalVT()
 	failStoreOnError(err)
 	data := append(makeEntryHeader(entryKindHostCommand, p.id, len(body)), body...)
-	r.submitProposal(p, func() error {
+	t.submitProposal(p, func() error {
 		reconfiguration := command.GetReconfiguration()
 		if reconfiguration == nil {
 			return r.node.Propose(data)
@@ -105,22 +110,23 @@ func (r *replica) proposeHostCommand(command *pb.HostCommand, done func(any, err
 
 // takeProposal is called for each committed entry, in order, and returns its local proposal or nil.
 // Terms never decrease along a log, so a proposal of an earlier term is certain to be lost.
-func (r *replica) takeProposal(term, proposalID uint64) *proposal {
-	if len(r.proposals) > 0 && r.proposals[0].term < term {
-		r.failProposals(r.makeNotLeaderError(), func(p *proposal) bool { return p.term < term })
+func (t *requestTracker) takeProposal(term, proposalID uint64) *proposal {
+	r := t.replica
+	if len(t.proposals) > 0 && t.proposals[0].term < term {
+		t.failProposals(r.makeNotLeaderError(), func(p *proposal) bool { return p.term < term })
 	}
-	for i, p := range r.proposals {
+	for i, p := range t.proposals {
 		if p.id == proposalID {
-			r.proposals = slices.Delete(r.proposals, i, i+1)
-			r.host.recordRoundLatency(time.Since(p.startTime))
+			t.proposals = slices.Delete(t.proposals, i, i+1)
+			r.host.loop.recordRoundLatency(time.Since(p.startTime))
 			return p
 		}
 	}
 	return nil
 }
 
-func (r *replica) failProposals(err error, matches func(*proposal) bool) {
-	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
+func (t *requestTracker) failProposals(err error, matches func(*proposal) bool) {
+	t.proposals = slices.DeleteFunc(t.proposals, func(p *proposal) bool {
 		if !matches(p) {
 			return false
 		}

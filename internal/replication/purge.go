@@ -26,7 +26,7 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 	if !timing.Sleep(ctx, truncationDelay) {
 		return ctx.Err()
 	}
-	written, err := callOnLoop(h, func() (<-chan struct{}, error) { return h.truncateLogs(commitIndexes) })
+	written, err := callOnLoop(h, func() (<-chan struct{}, error) { return h.logWriter.truncateLogs(commitIndexes) })
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,8 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 }
 
 // truncateLogs returns a channel that is closed once the store has the truncations.
-func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
+func (w *logWriter) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
+	h := w.host
 	for _, r := range h.replicaTable.ordered {
 		commitIndex, hasLeader := commitIndexes[r.groupID]
 		switch reason := r.findUnreadyReason(); {
@@ -54,7 +55,7 @@ func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, e
 			return nil, fmt.Errorf("no leader reported the commit index of group %016x", r.groupID)
 		case r.applied.index < commitIndex:
 			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.index, commitIndex)
-		case r.runningSnapshotCount > 0:
+		case r.snapshots.runningSnapshotCount > 0:
 			return nil, fmt.Errorf("the recipient of a snapshot of group %016x needs its log", r.groupID)
 		}
 	}
@@ -64,7 +65,7 @@ func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, e
 		}
 	}
 	written := make(chan struct{})
-	h.logWrites = append(h.logWrites, logWrite{written: written})
+	w.logWrites = append(w.logWrites, logWrite{written: written})
 	return written, nil
 }
 

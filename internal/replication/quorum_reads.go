@@ -17,26 +17,6 @@ const (
 	readingFollowerTicks = 5
 )
 
-// quorumReadState lets a replica that does not lead serve linearizable reads in one round trip.
-//
-//  1. After a read has arrived, the replica polls the voters for the last positions of their logs.
-//     Only confirmed voters respond, because the others may have lost entries.
-//  2. It waits until the logs of a quorum are prefixes of its own, which then holds every entry that was
-//     committed before the poll. It compares history digests, because positions do not order the logs
-//     after a restore without a witness.
-//  3. If an unapplied entry is a host command, it waits for that entry and repeats step 2 under the new
-//     descriptor. The quorum of an old configuration proves nothing about the entries after the change.
-//  4. If no unapplied command affects the read, the applied rows are its result. Otherwise the read waits
-//     until the last such command is applied or overwritten. Only this step and step 3 need a leader.
-//
-// See docs/replication.md for the argument, and journal/quorum-reads.md.
-type quorumReadState struct {
-	positionPolls   []*positionPoll
-	blockedReads    []blockedRead
-	quorumReadCount int
-	readingEndTick  uint64
-}
-
 // positionPoll is shared by all quorum reads that arrived before it started.
 type positionPoll struct {
 	id        uint64
@@ -92,10 +72,32 @@ func (h *Host) ReadAnyReplicaAsync(groupID uint64, readSet ReadSet, done func(er
 	h.submit(request{groupID: groupID, readSet: readSet, onRead: done})
 }
 
+// quorumReader lets a replica that does not lead serve linearizable reads in one round trip.
+//
+//  1. After a read has arrived, the replica polls the voters for the last positions of their logs.
+//     Only confirmed voters respond, because the others may have lost entries.
+//  2. It waits until the logs of a quorum are prefixes of its own, which then holds every entry that was
+//     committed before the poll. It compares history digests, because positions do not order the logs
+//     after a restore without a witness.
+//  3. If an unapplied entry is a host command, it waits for that entry and repeats step 2 under the new
+//     descriptor. The quorum of an old configuration proves nothing about the entries after the change.
+//  4. If no unapplied command affects the read, the applied rows are its result. Otherwise the read waits
+//     until the last such command is applied or overwritten. Only this step and step 3 need a leader.
+//
+// See docs/replication.md for the argument, and journal/quorum-reads.md.
+type quorumReader struct {
+	replica         *replica
+	positionPolls   []*positionPoll
+	blockedReads    []blockedRead
+	quorumReadCount int
+	readingEndTick  uint64
+}
+
 // startQuorumReads takes the queued requests that need no leader.
-func (r *replica) startQuorumReads() {
+func (q *quorumReader) startQuorumReads() {
+	r := q.replica
 	var reads []request
-	r.queuedRequests = slices.DeleteFunc(r.queuedRequests, func(queued request) bool {
+	r.requests.queuedRequests = slices.DeleteFunc(r.requests.queuedRequests, func(queued request) bool {
 		if queued.readSet != nil {
 			reads = append(reads, queued)
 		}
@@ -105,29 +107,30 @@ func (r *replica) startQuorumReads() {
 	case len(reads) == 0:
 	case !r.may(canVote) || !r.may(canServe) || !r.election.IsConfirmed():
 		failRequests(reads, r.makeNotLeaderError())
-	case r.quorumReadCount >= maxQueuedRequests:
+	case q.quorumReadCount >= maxQueuedRequests:
 		failRequests(reads, ErrOverloaded)
 	default:
-		r.startPositionPoll(reads)
+		q.startPositionPoll(reads)
 	}
 }
 
-func (r *replica) startPositionPoll(reads []request) {
+func (q *quorumReader) startPositionPoll(reads []request) {
+	r := q.replica
 	h := r.host
 	h.lastRequestID++
 	h.metrics.readRounds.Inc()
 	poll := &positionPoll{id: h.lastRequestID, startTick: h.tickCount, startTime: time.Now(), reads: reads}
 	poll.logEnds = map[uint64]logEnd{r.id: {isPrefix: true}}
-	r.positionPolls = append(r.positionPolls, poll)
-	r.quorumReadCount += len(reads)
-	r.readingEndTick = h.tickCount + readingFollowerTicks
+	q.positionPolls = append(q.positionPolls, poll)
+	q.quorumReadCount += len(reads)
+	q.readingEndTick = h.tickCount + readingFollowerTicks
 	r.wake()
 
 	// The leader's response brings the commit index and the entries that it has deferred.
 	secondaries := r.listSecondaryMembers(func(member *pb.Replica) bool { return member.ReplicaId != r.leaderID })
 	for _, member := range r.descriptor.Replicas {
 		message := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_REQUEST, Nonce: poll.id}
-		if slices.Contains(secondaries, member) && h.hasSentRecently(member.NodeId) {
+		if slices.Contains(secondaries, member) && h.sender.hasSentRecently(member.NodeId) {
 			r.sendDeferred(member.ReplicaId, message)
 		} else {
 			r.send(member.ReplicaId, message)
@@ -135,8 +138,9 @@ func (r *replica) startPositionPoll(reads []request) {
 	}
 }
 
-func (r *replica) handlePositionRequest(request *pb.Message) {
-	if !r.election.IsConfirmed() || r.isUncomparedLearner() {
+func (q *quorumReader) handlePositionRequest(request *pb.Message) {
+	r := q.replica
+	if !r.election.IsConfirmed() || r.comparer.isUncomparedLearner() {
 		return
 	}
 	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(r.log.lastIndex())}
@@ -147,15 +151,16 @@ func (r *replica) handlePositionRequest(request *pb.Message) {
 		follower.isSecondary = false
 		follower.readingEndTick = r.host.tickCount + readingFollowerTicks
 	}
-	if r.host.canDeferReadResponse(r.findNodeID(request.FromReplicaId)) {
+	if r.host.logWriter.canDeferReadResponse(r.findNodeID(request.FromReplicaId)) {
 		r.sendDeferred(request.FromReplicaId, response)
 	} else {
 		r.send(request.FromReplicaId, response)
 	}
 }
 
-func (r *replica) handlePositionResponse(response *pb.Message) {
-	for _, poll := range r.positionPolls {
+func (q *quorumReader) handlePositionResponse(response *pb.Message) {
+	r := q.replica
+	for _, poll := range q.positionPolls {
 		if poll.id == response.Nonce {
 			poll.logEnds[response.FromReplicaId] = logEnd{logPosition: decodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
 			r.markDirty()
@@ -170,20 +175,22 @@ func (r *replica) handlePositionResponse(response *pb.Message) {
 }
 
 // completeQuorumReads runs steps 2 to 4.
-func (r *replica) completeQuorumReads() {
-	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
-		if !r.hasCurrentLog(poll) || !r.canScanUnappliedEntries() {
+func (q *quorumReader) completeQuorumReads() {
+	r := q.replica
+	q.positionPolls = slices.DeleteFunc(q.positionPolls, func(poll *positionPoll) bool {
+		if !q.hasCurrentLog(poll) || !q.canScanUnappliedEntries() {
 			return false
 		}
-		r.host.recordRoundLatency(time.Since(poll.startTime))
-		r.blockReads(poll)
+		r.host.loop.recordRoundLatency(time.Since(poll.startTime))
+		q.blockReads(poll)
 		return true
 	})
 	// An entry is also obsolete once an earlier index is applied in a later term.
-	r.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.isAheadOf(r.applied) })
+	q.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.isAheadOf(r.applied) })
 }
 
-func (r *replica) hasCurrentLog(poll *positionPoll) bool {
+func (q *quorumReader) hasCurrentLog(poll *positionPoll) bool {
+	r := q.replica
 	for replicaID, end := range poll.logEnds {
 		if !end.isPrefix && r.log.contains(end.logPosition) && !r.log.hasOtherHistory(end.index, end.historyDigest) {
 			poll.logEnds[replicaID] = logEnd{isPrefix: true}
@@ -193,7 +200,8 @@ func (r *replica) hasCurrentLog(poll *positionPoll) bool {
 }
 
 // canScanUnappliedEntries reports whether those entries are few, in memory, and free of host commands.
-func (r *replica) canScanUnappliedEntries() bool {
+func (q *quorumReader) canScanUnappliedEntries() bool {
+	r := q.replica
 	if r.applied.index < max(r.log.evictedIndex, r.log.findSuffixStart(maxScannedLogBytes)) {
 		return false
 	}
@@ -207,21 +215,21 @@ func (r *replica) canScanUnappliedEntries() bool {
 
 // blockReads makes each read of poll wait for the last unapplied entry that affects it. Only the few
 // commands that affect any of the reads are compared with each one.
-func (r *replica) blockReads(poll *positionPoll) {
+func (q *quorumReader) blockReads(poll *positionPoll) {
 	readSets := make([]ReadSet, len(poll.reads))
 	for i, read := range poll.reads {
 		readSets[i] = read.readSet
 	}
-	commands := r.listAffectingCommands(uniteReadSets(readSets))
+	commands := q.listAffectingCommands(uniteReadSets(readSets))
 	for _, read := range poll.reads {
-		position := r.applied
+		position := q.replica.applied
 		for _, command := range slices.Backward(commands) {
 			if command.isMalformed || read.readSet.IsAffectedBy(command.data) {
 				position = command.position
 				break
 			}
 		}
-		r.blockedReads = append(r.blockedReads, blockedRead{read, poll.startTick, position})
+		q.blockedReads = append(q.blockedReads, blockedRead{read, poll.startTick, position})
 	}
 }
 
@@ -232,7 +240,8 @@ type unappliedCommand struct {
 }
 
 // listAffectingCommands returns the unapplied commands that affect readSet or are malformed, in log order.
-func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
+func (q *quorumReader) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
+	r := q.replica
 	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
 		entry := r.log.getRecord(index).entry
 		for _, body := splitEntryData(entry.Data); len(body) > 0; {
@@ -250,25 +259,26 @@ func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCo
 	return commands
 }
 
-func (r *replica) finishBlockedReads(err error, matches func(blockedRead) bool) {
-	r.blockedReads = slices.DeleteFunc(r.blockedReads, func(read blockedRead) bool {
+func (q *quorumReader) finishBlockedReads(err error, matches func(blockedRead) bool) {
+	q.blockedReads = slices.DeleteFunc(q.blockedReads, func(read blockedRead) bool {
 		if !matches(read) {
 			return false
 		}
-		r.quorumReadCount--
+		q.quorumReadCount--
 		read.onRead(err)
 		return true
 	})
 }
 
 // failQuorumReads fails the reads that are at least ageTicks old.
-func (r *replica) failQuorumReads(err error, ageTicks uint64) {
-	r.finishBlockedReads(err, func(read blockedRead) bool { return r.host.tickCount >= read.startTick+ageTicks })
-	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
+func (q *quorumReader) failQuorumReads(err error, ageTicks uint64) {
+	r := q.replica
+	q.finishBlockedReads(err, func(read blockedRead) bool { return r.host.tickCount >= read.startTick+ageTicks })
+	q.positionPolls = slices.DeleteFunc(q.positionPolls, func(poll *positionPoll) bool {
 		if r.host.tickCount < poll.startTick+ageTicks {
 			return false
 		}
-		r.quorumReadCount -= len(poll.reads)
+		q.quorumReadCount -= len(poll.reads)
 		failRequests(poll.reads, err)
 		return true
 	})

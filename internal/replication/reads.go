@@ -76,21 +76,22 @@ func (h *Host) openView(descriptor *Descriptor) (*View, error) {
 	return &View{descriptor: descriptor, iterator: iterator, users: &h.databaseUsers}, nil
 }
 
-func (r *replica) startReadRound(callbacks []func(error)) {
+func (t *requestTracker) startReadRound(callbacks []func(error)) {
 	if len(callbacks) == 0 {
 		return
 	}
-	round := &readRound{startTick: r.host.tickCount, callbacks: callbacks}
-	if r.pendingReadCount >= maxQueuedRequests {
+	round := &readRound{startTick: t.replica.host.tickCount, callbacks: callbacks}
+	if t.pendingReadCount >= maxQueuedRequests {
 		round.finish(ErrOverloaded)
 		return
 	}
-	round.id = r.requestReadIndex()
-	r.readRounds = append(r.readRounds, round)
-	r.pendingReadCount += len(callbacks)
+	round.id = t.requestReadIndex()
+	t.readRounds = append(t.readRounds, round)
+	t.pendingReadCount += len(callbacks)
 }
 
-func (r *replica) requestReadIndex() (roundID uint64) {
+func (t *requestTracker) requestReadIndex() (roundID uint64) {
+	r := t.replica
 	r.host.lastRequestID++
 	r.host.metrics.readRounds.Inc()
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.host.lastRequestID))
@@ -103,39 +104,40 @@ func (round *readRound) finish(err error) {
 	}
 }
 
-func (r *replica) confirmReads(states []raft.ReadState) {
+func (t *requestTracker) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		roundID := binary.BigEndian.Uint64(state.RequestCtx)
-		if i := slices.IndexFunc(r.readRounds, func(round *readRound) bool { return round.id == roundID }); i >= 0 {
-			r.readRounds[i].index = state.Index
+		if i := slices.IndexFunc(t.readRounds, func(round *readRound) bool { return round.id == roundID }); i >= 0 {
+			t.readRounds[i].index = state.Index
 		}
 	}
 }
 
 // finishReadRounds completes the oldest rounds for as long as they match.
-func (r *replica) finishReadRounds(err error, matches func(*readRound) bool) {
+func (t *requestTracker) finishReadRounds(err error, matches func(*readRound) bool) {
 	count := 0
-	for ; count < len(r.readRounds) && matches(r.readRounds[count]); count++ {
-		r.pendingReadCount -= len(r.readRounds[count].callbacks)
-		r.readRounds[count].finish(err)
+	for ; count < len(t.readRounds) && matches(t.readRounds[count]); count++ {
+		t.pendingReadCount -= len(t.readRounds[count].callbacks)
+		t.readRounds[count].finish(err)
 	}
-	r.readRounds = slices.Delete(r.readRounds, 0, count)
+	t.readRounds = slices.Delete(t.readRounds, 0, count)
 }
 
-func (r *replica) completeReads() {
-	r.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= r.applied.index })
+func (t *requestTracker) completeReads() {
+	t.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= t.replica.applied.index })
 }
 
-func (r *replica) failReads(err error) {
-	r.finishReadRounds(err, func(*readRound) bool { return true })
+func (t *requestTracker) failReads(err error) {
+	t.finishReadRounds(err, func(*readRound) bool { return true })
 }
 
 // retryReads expires old rounds and makes up for lost heartbeats: Raft confirms all earlier rounds
 // together with a later one.
-func (r *replica) retryReads() {
+func (t *requestTracker) retryReads() {
+	r := t.replica
 	now := r.host.tickCount
-	r.finishReadRounds(&NotLeaderError{GroupID: r.groupID}, func(round *readRound) bool { return now >= round.startTick+requestTimeoutTicks })
-	if count := len(r.readRounds); count > 0 && r.readRounds[count-1].index == 0 && now >= r.readRounds[count-1].startTick+liveness.HeartbeatIntervalTicks {
-		r.requestReadIndex()
+	t.finishReadRounds(&NotLeaderError{GroupID: r.groupID}, func(round *readRound) bool { return now >= round.startTick+requestTimeoutTicks })
+	if count := len(t.readRounds); count > 0 && t.readRounds[count-1].index == 0 && now >= t.readRounds[count-1].startTick+liveness.HeartbeatIntervalTicks {
+		t.requestReadIndex()
 	}
 }

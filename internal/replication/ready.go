@@ -28,19 +28,19 @@ func (r *replica) drainReady() {
 		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.commit != previous.commit) {
 			r.wake()
 		}
-		r.committedEntries = append(r.committedEntries, ready.CommittedEntries...)
-		r.confirmReads(ready.ReadStates)
+		r.applier.committedEntries = append(r.applier.committedEntries, ready.CommittedEntries...)
+		r.requests.confirmReads(ready.ReadStates)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				r.attachVoteNonces(message.Responses)
+				r.voter.attachVoteNonces(message.Responses)
 				r.persist(message, previous, previousLastIndex)
 			case raftpb.MsgStorageApply: // answered by finishApply
 			case raftpb.MsgApp, raftpb.MsgHeartbeat:
 				r.sendRaftMessage(message, r.canDeferRound(message.GetTo()))
 			case raftpb.MsgHeartbeatResp:
 				if string(message.Context) != localHeartbeatContext {
-					r.sendRaftMessage(message, r.host.canDeferReadResponse(r.findNodeID(message.GetTo())))
+					r.sendRaftMessage(message, r.host.logWriter.canDeferReadResponse(r.findNodeID(message.GetTo())))
 				}
 			default:
 				r.sendRaftMessage(message, false)
@@ -74,7 +74,7 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 		case response.GetTo() != r.id:
 			r.sendRaftMessage(response, false)
 		case response.GetType() == raftpb.MsgVoteResp:
-			r.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
+			r.voter.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
 		case response.GetType() == raftpb.MsgPreVoteResp:
 			r.step(response)
 			r.drainReady()
@@ -95,27 +95,27 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	hadLeader, wasLeader := r.leaderID != 0, r.leader != nil
 	r.role, r.leaderID, r.leaderNodeID = role, leaderID, r.findNodeID(leaderID)
 	r.leader = nil
-	r.suspicionTicks = 0
-	r.host.hasUrgentOutput = true
+	r.campaigner.suspicionTicks = 0
+	r.host.sender.hasUrgentOutput = true
 	r.election.EndCandidacy()
 	switch {
 	case role == raft.StateLeader:
-		r.leader = newLeaderState()
+		r.leader = newLeaderState(r)
 		r.host.metrics.leaderships.Inc()
 	case role == raft.StateCandidate:
 		r.election.StartCandidacy(r.hardState.term)
-		r.postponeCampaign()
+		r.campaigner.postponeCampaign()
 	case leaderID == 0 && hadLeader:
-		r.postponeCampaign()
+		r.campaigner.postponeCampaign()
 	}
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
-		r.isCampaignUrgent = false
-		r.lastLeaderTerm = r.hardState.term
+		r.campaigner.isCampaignUrgent = false
+		r.campaigner.lastLeaderTerm = r.hardState.term
 	}
 	if wasLeader {
 		r.broadcastStepDown()
-		r.failReads(r.makeNotLeaderError())
+		r.requests.failReads(r.makeNotLeaderError())
 	}
 	r.wake()
 	r.publishStatus()
@@ -139,14 +139,14 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 		encoded.ReplicatedIndex = r.replicatedIndex
 		encoded.Nonce = r.log.findProposalID(encoded.Index)
 	case raftpb.MsgTimeoutNow:
-		r.host.hasUrgentOutput = true
+		r.host.sender.hasUrgentOutput = true
 	case raftpb.MsgVote:
 		encoded.Nonce = r.election.Nonce()
 	case raftpb.MsgVoteResp:
 		encoded.Nonce = binary.BigEndian.Uint64(message.Context)
 		encoded.Context = nil
 	case raftpb.MsgHeartbeat:
-		r.describeAcknowledgedEntry(encoded, encoded.Commit)
+		r.history.describeAcknowledgedEntry(encoded, encoded.Commit)
 	case raftpb.MsgAppResp:
 		encoded.Commit = r.hardState.commit
 	case raftpb.MsgHeartbeatResp:

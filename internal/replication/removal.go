@@ -7,11 +7,12 @@ import (
 
 // announceRemovals tells the replicas that next removes; Raft no longer sends to them. One that
 // misses this is told when it next contacts a member. A leader that removes itself tells everyone.
-func (r *replica) announceRemovals(next *Descriptor) {
+func (l *leaderState) announceRemovals(next *Descriptor) {
+	r := l.replica
 	for _, member := range r.descriptor.Replicas {
 		if next.HasRemoved(member.ReplicaId) || next.HasRemoved(r.id) {
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: next})
-			delete(r.leader.followers, member.ReplicaId)
+			delete(l.followers, member.ReplicaId)
 		}
 	}
 }
@@ -28,17 +29,17 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	case r.election.IsPolling():
 		isNewest := r.election.LearnDescriptor(descriptor)
 		if isNewest {
-			r.pollTerms()
+			r.voter.pollTerms()
 		}
 	case r.leader == nil && (r.leaderID == 0 || descriptor.HasRemoved(r.leaderID)):
 		// The outgoing voters may have retired before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
 		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
-			r.isCommitTermUnknown = true
+			r.history.isCommitTermUnknown = true
 			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
 		}
 		if r.leaderID != 0 {
-			r.forgetLeader()
+			r.campaigner.forgetLeader()
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
@@ -53,59 +52,36 @@ type replica struct {
 	role         raft.StateType
 	leaderID     uint64
 	leaderNodeID uint32
-	// parentTerms precede the split that has created the replica. They are not stored.
-	parentTerms []TermStart
 	// successorNodeID is the target of this replica's last leadership transfer.
 	successorNodeID uint32
 	leader          *leaderState
-	// voteRequestNonce is the nonce of the last vote request that Raft was given.
-	voteRequestNonce uint64
 	// unknownSenders holds the nodes of senders that are newer than the descriptor, by replica ID.
 	unknownSenders map[uint64]uint32
 
-	// campaignTicks counts down to the next campaign while there is no leader.
-	campaignTicks int
-	replicaFailoverState
-	longerLog longerLog
-	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
-	suspicionTicks int
 	// nextRetryTick is when to repeat a term, confirmation or snapshot request.
 	nextRetryTick uint64
 
 	isDiverged bool
-	// contradiction, if not empty, is why the replica is permanently stopped. See contradiction.go.
-	contradiction string
-	// The entries up to protectedIndex are kept as if they were known to be committed.
-	protectedIndex uint64
-	// isCommitTermUnknown is set while only a snapshot or a descriptor, and no leader, has reported the commit index.
-	isCommitTermUnknown bool
-	forkPoll            forkPoll
 
-	// historyPoll is nil once the history is verified.
-	historyPoll *historyPoll
-	firstComparisonState
-
-	requestState
-	applyWaiters      []*applyWaiter
-	viewRecorders     []*viewRecorder
-	committedEntries  []*raftpb.Entry
-	isApplying        bool
-	lastApplyTick     uint64
 	pendingWriteCount int
 	// replicatedIndex is an index that all replicas have reached, according to the leader.
 	replicatedIndex uint64
 
-	// snapshotRetryTicks holds, by recipient, the tick before which no snapshot is started.
-	snapshotRetryTicks   map[uint64]uint64
-	runningSnapshotCount int
-	checksumResults      map[uint64]chan<- checksumResult
-	checksum             *localChecksum
-
 	isDirty, isAwake bool
+
+	applier     applier
+	campaigner  campaigner
+	voter       voter
+	comparer    comparer
+	history     historyChecker
+	requests    requestTracker
+	quorumReads quorumReader
+	snapshots   snapshotScheduler
 }
 
 // newReplica returns a polling replica without a state machine.
-func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied *pb.LogPosition, log *raftLog) (*replica, error) {
+func (g *groupLoader) newReplica(descriptor *Descriptor, state hardState, applied *pb.LogPosition, log *raftLog) (*replica, error) {
+	h := g.host
 	for _, member := range descriptor.Replicas {
 		if member.StoreId == h.store.id {
 			state.commit = max(state.commit, applied.Index)
@@ -115,6 +91,14 @@ func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied *pb.L
 				election: election.NewMachine(member.ReplicaId, newRandomID(), descriptor),
 			}
 			r.changeDigests.reset(applied)
+			r.applier.replica = r
+			r.campaigner.replica = r
+			r.voter.replica = r
+			r.comparer.replica = r
+			r.history.replica = r
+			r.requests.replica = r
+			r.quorumReads.replica = r
+			r.snapshots.replica = r
 			return r, nil
 		}
 	}
@@ -150,7 +134,7 @@ func (r *replica) startNode() {
 	failStoreOnError(err)
 	r.node = node
 	r.nextRetryTick = 0
-	r.scheduleFirstCampaign(retryTicks)
+	r.campaigner.scheduleFirstCampaign(retryTicks)
 	r.markDirty()
 }
 
@@ -167,10 +151,10 @@ func (r *replica) stop(state replicaState, onIdle func()) {
 	r.onIdle = onIdle
 	r.node = nil
 	r.leader = nil
-	r.committedEntries = nil
+	r.applier.committedEntries = nil
 	r.election.EndCandidacy()
-	r.abandonRequests(r.makeNotLeaderError())
-	r.role, r.leaderID, r.leaderNodeID, r.suspicionTicks = raft.StateFollower, 0, 0, 0
+	r.requests.abandonRequests(r.makeNotLeaderError())
+	r.role, r.leaderID, r.leaderNodeID, r.campaigner.suspicionTicks = raft.StateFollower, 0, 0, 0
 	r.markDirty()
 }
 
@@ -180,7 +164,7 @@ func (r *replica) resume() {
 		r.startNode()
 		r.probeMembers()
 	} else {
-		r.pollTerms()
+		r.voter.pollTerms()
 	}
 	r.wake()
 	r.publishStatus()
@@ -189,7 +173,7 @@ func (r *replica) resume() {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.host.dirtyReplicas = append(r.host.dirtyReplicas, r)
+		r.host.loop.dirtyReplicas = append(r.host.loop.dirtyReplicas, r)
 	}
 }
 
@@ -197,24 +181,24 @@ func (r *replica) markDirty() {
 func (r *replica) wake() {
 	if !r.isAwake {
 		r.isAwake = true
-		r.host.awakeReplicas = append(r.host.awakeReplicas, r)
+		r.host.loop.awakeReplicas = append(r.host.loop.awakeReplicas, r)
 	}
 }
 
 // processInput does all the work that the replica's recent input has made possible.
 func (r *replica) processInput() {
 	r.drainReady()
-	r.dispatchRequests()
+	r.requests.dispatchRequests()
 	r.drainReady()
-	r.commitAwaitedEntries()
-	for r.startApply() {
+	r.applier.commitAwaitedEntries()
+	for r.applier.startApply() {
 		r.drainReady()
 	}
-	r.completeApplyWaiters()
-	r.completeReads()
-	r.completeQuorumReads()
-	r.updateBusyCount()
-	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.isApplying {
+	r.applier.completeApplyWaiters()
+	r.requests.completeReads()
+	r.quorumReads.completeQuorumReads()
+	r.requests.updateBusyCount()
+	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.applier.isApplying {
 		r.onIdle = nil
 		onIdle()
 	}
@@ -223,8 +207,8 @@ func (r *replica) processInput() {
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
 	if r.may(canRespond) {
-		r.tickVerification()
-		r.tickForkPoll()
+		r.history.tickVerification()
+		r.history.tickForkPoll()
 	}
 	switch {
 	case r.lifecycle == stateRetiring:
@@ -236,23 +220,23 @@ func (r *replica) tick() bool {
 		return false
 	case !r.may(canVote):
 		if r.isRetryDue() {
-			r.pollTerms()
+			r.voter.pollTerms()
 		}
 		return true
 	}
-	r.expireRequests()
+	r.requests.expireRequests()
 	needsRepair := !r.election.IsConfirmed() || r.isDiverged
 	if needsRepair && r.leaderID != 0 && r.isRetryDue() {
 		r.requestRepair()
 	}
 	var isWaiting bool
 	if r.leader != nil {
-		isWaiting = r.tickLeader()
+		isWaiting = r.leader.tickLeader()
 	} else {
-		isWaiting = r.tickFollower()
+		isWaiting = r.campaigner.tickFollower()
 	}
 	r.trimLog()
-	return isWaiting || needsRepair || !r.may(canServe) || r.isUncomparedCopy || r.hasRequests()
+	return isWaiting || needsRepair || !r.may(canServe) || r.comparer.isUncomparedCopy || r.requests.hasRequests()
 }
 
 func (r *replica) isRetryDue() bool {
@@ -266,7 +250,7 @@ func (r *replica) isRetryDue() bool {
 // requestRepair asks the leader for what an unconfirmed or diverged replica needs.
 func (r *replica) requestRepair() {
 	if !r.election.IsConfirmed() {
-		r.requestConfirmation()
+		r.voter.requestConfirmation()
 	}
 	if r.isDiverged && r.leader == nil {
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
@@ -284,7 +268,7 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 			}
 		}
 	case r.may(canVote) && r.leaderNodeID == nodeID:
-		r.forgetLeader()
+		r.campaigner.forgetLeader()
 	}
 }
 
@@ -292,16 +276,16 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 func (r *replica) handlePeerReturn(nodeID uint32) {
 	for _, member := range r.descriptor.Replicas {
 		if member.NodeId == nodeID {
-			r.requestHistory(member)
+			r.history.requestHistory(member)
 		}
 		switch {
 		case member.NodeId != nodeID || !r.may(canRespond):
 		case !r.may(canVote):
-			r.pollMember(member)
+			r.voter.pollMember(member)
 		case r.leader != nil:
 			r.resynchronizeFollower(member.ReplicaId)
 		case r.leaderID == 0:
-			r.campaignTicks = min(r.campaignTicks, r.computeCampaignDelay(retryTicks))
+			r.campaigner.campaignTicks = min(r.campaigner.campaignTicks, r.campaigner.computeCampaignDelay(retryTicks))
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
 		}
 	}

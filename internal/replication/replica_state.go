@@ -23,7 +23,13 @@ func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *D
 	set(makeStateKey(groupID, suffixTruncated), applied)
 }
 
-func (h *Host) loadReplicas() error {
+// groupLoader creates the store's replicas: from their stored state, by bootstrap, or as the children of a split.
+type groupLoader struct {
+	host *Host
+}
+
+func (g *groupLoader) loadReplicas() error {
+	h := g.host
 	err := scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixTombstone}), func(_, value []byte) error {
 		descriptor := &Descriptor{}
 		err := descriptor.UnmarshalVT(value)
@@ -37,7 +43,7 @@ func (h *Host) loadReplicas() error {
 		groupID := binary.BigEndian.Uint64(key[1:])
 		switch key[groupPrefixLength] {
 		case suffixDescriptor:
-			return h.loadReplica(groupID)
+			return g.loadReplica(groupID)
 		case suffixDiverged: // sorts after the descriptor
 			h.replicaTable.byGroupID[groupID].isDiverged = true
 		case suffixTermHistory:
@@ -45,13 +51,14 @@ func (h *Host) loadReplicas() error {
 			h.replicaTable.byGroupID[groupID].log.termHistory = history
 			return history.UnmarshalVT(value)
 		case suffixContradiction:
-			h.replicaTable.byGroupID[groupID].stopAsContradicted(string(value))
+			h.replicaTable.byGroupID[groupID].history.stopAsContradicted(string(value))
 		}
 		return nil
 	})
 }
 
-func (h *Host) loadReplica(groupID uint64) error {
+func (g *groupLoader) loadReplica(groupID uint64) error {
+	h := g.host
 	descriptor, state, applied, truncated := &Descriptor{}, &pb.HardState{}, &pb.LogPosition{}, &pb.LogPosition{}
 	if err := errors.Join(
 		h.store.readMessage(makeStateKey(groupID, suffixDescriptor), descriptor),
@@ -69,7 +76,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
 			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.lastIndex())
 	}
-	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
+	r, err := g.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
 	if err == nil {
 		err = r.loadStateMachine()
 	}
@@ -77,11 +84,11 @@ func (h *Host) loadReplica(groupID uint64) error {
 		return err
 	}
 	err = h.store.readMessage(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
-	r.needsComparison = errors.Is(err, pebble.ErrNotFound)
-	if err != nil && !r.needsComparison {
+	r.comparer.needsComparison = errors.Is(err, pebble.ErrNotFound)
+	if err != nil && !r.comparer.needsComparison {
 		return err
 	}
-	r.startHistoryPoll()
+	r.history.startHistoryPoll()
 	h.replicaTable.add(r)
 	r.publishStatus()
 	r.wake()
@@ -89,12 +96,13 @@ func (h *Host) loadReplica(groupID uint64) error {
 }
 
 func (r *replica) loadStateMachine() error {
-	stateMachine, err := r.host.newStateMachine(r.descriptor)
+	stateMachine, err := r.host.groups.newStateMachine(r.descriptor)
 	r.stateMachine.Store(&stateMachine)
 	return err
 }
 
-func (h *Host) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
+func (g *groupLoader) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
+	h := g.host
 	view, err := h.openView(descriptor)
 	if err != nil {
 		return nil, err

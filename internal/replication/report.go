@@ -24,7 +24,7 @@ type replicaEvidence struct {
 func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
 	var isRolledBack bool
 	replicas, err := callOnLoop(h, func() ([]replicaEvidence, error) {
-		isRolledBack = h.evidence.state.IsRolledBack
+		isRolledBack = h.witness.evidence.state.IsRolledBack
 		replicas := make([]replicaEvidence, len(h.replicaTable.ordered))
 		for index, r := range h.replicaTable.ordered {
 			replicas[index] = r.collectEvidence()
@@ -51,7 +51,7 @@ func (r *replica) collectEvidence() replicaEvidence {
 		evidence.commitIndex = r.hardState.commit
 	}
 	for index, member := range r.descriptor.Replicas {
-		if member.ReplicaId == r.id || r.isFollowerCurrent(member) {
+		if member.ReplicaId == r.id || r.leader.isFollowerCurrent(member) {
 			evidence.caughtUpMembers |= 1 << index
 		}
 	}
@@ -67,7 +67,7 @@ func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 		return pb.UnreadyReplicas_DIVERGED
 	case !isPublished:
 		return pb.UnreadyReplicas_REFILLING
-	case !r.election.IsConfirmed() || r.host.isSuspended():
+	case !r.election.IsConfirmed() || r.host.pins.isSuspended():
 		return pb.UnreadyReplicas_UNCONFIRMED
 	case !status.IsVerified:
 		return pb.UnreadyReplicas_UNVERIFIED
@@ -79,12 +79,13 @@ func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 
 // isFollowerCurrent reports whether the current run of member's store has answered this leader and
 // has acknowledged nearly all of its log.
-func (r *replica) isFollowerCurrent(member *pb.Replica) bool {
-	follower := r.leader.getFollower(member.ReplicaId)
-	if !r.host.isMemberLive(member) || follower.isRegressed || r.isSnapshotPending(member.ReplicaId) {
+func (l *leaderState) isFollowerCurrent(member *pb.Replica) bool {
+	r := l.replica
+	follower := l.getFollower(member.ReplicaId)
+	if !r.host.peerTable.isMemberLive(member) || follower.isRegressed || r.snapshots.isSnapshotPending(member.ReplicaId) {
 		return false
 	}
-	return follower.commitIndex > 0 && follower.matchIndex > 0 && r.isNearLogEnd(follower.matchIndex)
+	return follower.commitIndex > 0 && follower.matchIndex > 0 && l.isNearLogEnd(follower.matchIndex)
 }
 
 func aggregateReplicaSets(replicas []replicaEvidence, request *pb.ReportRequest) []*pb.ReplicaSetReport {

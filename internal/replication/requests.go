@@ -25,19 +25,6 @@ type request struct {
 	onRead   func(err error)
 }
 
-// requestState holds the unfinished requests of a replica.
-type requestState struct {
-	// queuedRequests wait for the next dispatch, or for the end of an election or a transfer.
-	queuedRequests   []request
-	proposals        []*proposal
-	readRounds       []*readRound
-	pendingReadCount int
-	isBusy           bool
-	// isApplyingProposals reports that an apply worker holds proposals of this replica.
-	isApplyingProposals bool
-	quorumReadState
-}
-
 func (q request) fail(err error) {
 	if q.onRead != nil {
 		q.onRead(err)
@@ -98,18 +85,19 @@ func awaitProposal(ctx context.Context, propose func(done func(any, error))) (an
 }
 
 // admitRequests moves the requests of the inbox to their replicas, and reports whether there were any.
-func (h *Host) admitRequests() bool {
-	h.requestBatch = h.inbox.takeRequests(h.requestBatch)
-	requests := h.requestBatch
-	h.requestBatch = requests[:0]
+func (l *eventLoop) admitRequests() bool {
+	h := l.host
+	l.requestBatch = h.inbox.takeRequests(l.requestBatch)
+	requests := l.requestBatch
+	l.requestBatch = requests[:0]
 	for _, request := range requests {
 		switch r := h.replicaTable.byGroupID[request.groupID]; {
 		case r == nil:
 			request.fail(ErrGroupNotFound)
-		case len(r.queuedRequests) >= maxQueuedRequests:
+		case len(r.requests.queuedRequests) >= maxQueuedRequests:
 			request.fail(ErrOverloaded)
 		default:
-			r.queuedRequests = append(r.queuedRequests, request)
+			r.requests.queuedRequests = append(r.requests.queuedRequests, request)
 			r.markDirty()
 		}
 	}
@@ -117,27 +105,41 @@ func (h *Host) admitRequests() bool {
 	return len(requests) > 0
 }
 
+// requestTracker holds the unfinished requests of a replica.
+type requestTracker struct {
+	replica *replica
+	// queuedRequests wait for the next dispatch, or for the end of an election or a transfer.
+	queuedRequests   []request
+	proposals        []*proposal
+	readRounds       []*readRound
+	pendingReadCount int
+	isBusy           bool
+	// isApplyingProposals reports that an apply worker holds proposals of this replica.
+	isApplyingProposals bool
+}
+
 // dispatchRequests turns the queued requests into one read round and as few entries as possible.
-func (r *replica) dispatchRequests() {
+func (t *requestTracker) dispatchRequests() {
+	r := t.replica
 	if r.leader == nil {
-		r.startQuorumReads()
+		r.quorumReads.startQuorumReads()
 	}
-	if len(r.queuedRequests) == 0 {
+	if len(t.queuedRequests) == 0 {
 		return
 	}
 	r.wake()
 	if r.role == raft.StateCandidate || (r.leader != nil && r.leader.transferTicks > 0) {
 		return // a leader will be known within a round trip or two
 	}
-	requests := r.queuedRequests
-	r.queuedRequests = nil
+	requests := t.queuedRequests
+	t.queuedRequests = nil
 	if r.leader == nil || !r.may(canCampaign) {
-		r.suspectLeader()
+		r.campaigner.suspectLeader()
 		failRequests(requests, r.makeNotLeaderError())
 		return
 	}
 	if !r.may(canServe) {
-		requests = r.rejectAllButChecks(requests)
+		requests = t.rejectAllButChecks(requests)
 	}
 	var reads []func(error)
 	for _, request := range requests {
@@ -145,26 +147,26 @@ func (r *replica) dispatchRequests() {
 			reads = append(reads, request.onRead)
 		}
 	}
-	r.startReadRound(reads)
-	r.queuedRequests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil })
-	for len(r.queuedRequests) > 0 {
-		if first := r.queuedRequests[0]; first.hostCommand != nil {
-			r.queuedRequests = r.queuedRequests[1:]
-			r.proposeHostCommand(first.hostCommand, first.onResult)
+	t.startReadRound(reads)
+	t.queuedRequests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil })
+	for len(t.queuedRequests) > 0 {
+		if first := t.queuedRequests[0]; first.hostCommand != nil {
+			t.queuedRequests = t.queuedRequests[1:]
+			t.proposeHostCommand(first.hostCommand, first.onResult)
 		} else {
-			r.proposeCommands()
+			t.proposeCommands()
 		}
 	}
-	r.queuedRequests = nil
+	t.queuedRequests = nil
 }
 
 // rejectAllButChecks returns the requests for a consistency check, which can verify a leader.
-func (r *replica) rejectAllButChecks(requests []request) (checks []request) {
+func (t *requestTracker) rejectAllButChecks(requests []request) (checks []request) {
 	for _, request := range requests {
 		if request.hostCommand.GetChecksumRequest() != nil {
 			checks = append(checks, request)
 		} else {
-			request.fail(r.makeNotLeaderError())
+			request.fail(t.replica.makeNotLeaderError())
 		}
 	}
 	return checks
@@ -175,7 +177,7 @@ func (r *replica) getLeaderHint() uint32 {
 	switch {
 	case r.leaderID != 0:
 		return r.leaderNodeID
-	case r.isCampaignUrgent && r.hardState.term > r.lastLeaderTerm && r.role != raft.StatePreCandidate:
+	case r.campaigner.isCampaignUrgent && r.hardState.term > r.campaigner.lastLeaderTerm && r.role != raft.StatePreCandidate:
 		// A candidate has won a pre-vote, and holds its requests, so clients turn to it during its last two round trips.
 		return r.findNodeID(r.hardState.vote)
 	default:
@@ -191,34 +193,36 @@ func (r *replica) makeNotLeaderError() error {
 	return err
 }
 
-func (r *replica) hasRequests() bool {
-	return len(r.queuedRequests) > 0 || len(r.proposals) > 0 || len(r.readRounds) > 0 || r.quorumReadCount > 0
+func (t *requestTracker) hasRequests() bool {
+	return len(t.queuedRequests) > 0 || len(t.proposals) > 0 || len(t.readRounds) > 0 || t.replica.quorumReads.quorumReadCount > 0
 }
 
-func (r *replica) updateBusyCount() {
-	isBusy := len(r.proposals) > 0 || len(r.readRounds) > 0 || len(r.positionPolls) > 0 || r.isApplyingProposals
-	if isBusy && !r.isBusy {
-		r.host.busyReplicaCount++
-	} else if r.isBusy && !isBusy {
-		r.host.busyReplicaCount--
+func (t *requestTracker) updateBusyCount() {
+	r := t.replica
+	isBusy := len(t.proposals) > 0 || len(t.readRounds) > 0 || len(r.quorumReads.positionPolls) > 0 || t.isApplyingProposals
+	if isBusy && !t.isBusy {
+		r.host.loop.busyReplicaCount++
+	} else if t.isBusy && !isBusy {
+		r.host.loop.busyReplicaCount--
 	}
-	r.isBusy = isBusy
+	t.isBusy = isBusy
 }
 
-func (r *replica) expireRequests() {
-	r.failProposals(ErrOutcomeUnknown, func(p *proposal) bool { return r.host.tickCount >= p.startTick+requestTimeoutTicks })
-	r.retryReads()
-	if r.quorumReadCount > 0 {
-		r.failQuorumReads(r.makeNotLeaderError(), quorumReadTimeoutTicks)
+func (t *requestTracker) expireRequests() {
+	r := t.replica
+	t.failProposals(ErrOutcomeUnknown, func(p *proposal) bool { return r.host.tickCount >= p.startTick+requestTimeoutTicks })
+	t.retryReads()
+	if r.quorumReads.quorumReadCount > 0 {
+		r.quorumReads.failQuorumReads(r.makeNotLeaderError(), quorumReadTimeoutTicks)
 	}
 }
 
 // abandonRequests fails all requests: with ErrOutcomeUnknown if they are in the log, else with cause.
-func (r *replica) abandonRequests(cause error) {
-	requests := r.queuedRequests
-	r.queuedRequests = nil
+func (t *requestTracker) abandonRequests(cause error) {
+	requests := t.queuedRequests
+	t.queuedRequests = nil
 	failRequests(requests, cause)
-	r.failReads(cause)
-	r.failQuorumReads(cause, 0)
-	r.failProposals(ErrOutcomeUnknown, func(*proposal) bool { return true })
+	t.failReads(cause)
+	t.replica.quorumReads.failQuorumReads(cause, 0)
+	t.failProposals(ErrOutcomeUnknown, func(*proposal) bool { return true })
 }

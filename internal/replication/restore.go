@@ -91,11 +91,11 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	defer h.databaseUsers.release()
 	// The session keeps snapshots and other restorations out of the span.
 	session := &snapshotSession{offer: &pb.SnapshotOffer{SessionId: newRandomID(), GroupDescriptor: descriptor}}
-	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.reserveSpan(session) }); err != nil {
+	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.receiver.reserveSpan(session) }); err != nil {
 		return err
 	}
-	defer h.inbox.postTask(func() { h.endSnapshotSession(session) })
-	if err := h.ingestRows(session.offer.SessionId, spec); err != nil {
+	defer h.inbox.postTask(func() { h.receiver.endSnapshotSession(session) })
+	if err := h.receiver.ingestRows(session.offer.SessionId, spec); err != nil {
 		return err
 	}
 	batch := newBatch(h.store.database, descriptor)
@@ -106,22 +106,24 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 		return errors.Join(err, batch.writes.Close())
 	}
 	_, err = callOnLoop(h, func() (struct{}, error) {
-		h.startCreatedGroup(batch, cmp.Or(spec.ChangeDigest, newRandomID())).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
+		h.groups.startCreatedGroup(batch, cmp.Or(spec.ChangeDigest, newRandomID())).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
 		return struct{}{}, nil
 	})
 	return err
 }
 
-func (h *Host) reserveSpan(session *snapshotSession) error {
+func (s *snapshotReceiver) reserveSpan(session *snapshotSession) error {
+	h := s.host
 	descriptor := session.offer.GroupDescriptor
 	if other := cmp.Or(h.replicaTable.byGroupID[descriptor.GroupId], h.replicaTable.findOverlapping(descriptor)); other != nil {
 		return fmt.Errorf("recovered group %d overlaps the replica of group %d", descriptor.GroupId, other.groupID)
 	}
-	return h.addSnapshotSession(session)
+	return s.addSnapshotSession(session)
 }
 
 // ingestRows stores rows that no replica owns yet. If the restoration then fails, the next owner replaces them.
-func (h *Host) ingestRows(sessionID uint64, spec RestoreSpec) error {
+func (s *snapshotReceiver) ingestRows(sessionID uint64, spec RestoreSpec) error {
+	h := s.host
 	ingestion := h.store.NewIngestion(sessionID)
 	defer ingestion.Discard()
 	for _, span := range h.listDataSpans(spec.Descriptor) {

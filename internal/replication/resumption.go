@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -12,19 +13,26 @@ import (
 // the later counter with its next heartbeat. The store is then moved aside at once, even if its groups need it: a
 // resumed leader may have written other entries with the indexes and the term of the lost ones.
 
+// resumptionDetector detects that this process or a peer has resumed from a snapshot of its memory.
+type resumptionDetector struct {
+	host *Host
+	// disclosures are indexed by node ID. They outlive the state of a silent peer.
+	disclosures map[uint32]proof.Disclosure
+}
+
 // discloseSyncCount returns the sync count for a message to p. See proof.Disclosure.
-func (h *Host) discloseSyncCount(p *peer) uint64 {
-	disclosure := h.evidence.disclosures[p.nodeID]
-	syncCount := disclosure.Disclose(h.evidence.syncCount.Load(), p.IsLive() && p.isChecked)
-	h.evidence.disclosures[p.nodeID] = disclosure
+func (d *resumptionDetector) discloseSyncCount(p *peer) uint64 {
+	disclosure := d.disclosures[p.nodeID]
+	syncCount := disclosure.Disclose(d.host.witness.evidence.syncCount.Load(), p.IsLive() && p.isChecked)
+	d.disclosures[p.nodeID] = disclosure
 	return syncCount
 }
 
 // checkResumption returns ErrRolledBack if witnessed, which p remembers and which may be nil, is from the future of this process.
-func (h *Host) checkResumption(p *peer, witnessed *pb.SyncCounter) error {
-	disclosure := h.evidence.disclosures[p.nodeID]
-	isLaterSync := witnessed.GetRunId() == h.identity.RunId && disclosure.IsContradictedBy(witnessed.SyncCount)
-	if !isLaterSync && !h.isLaterRun(p, witnessed) {
+func (d *resumptionDetector) checkResumption(p *peer, witnessed *pb.SyncCounter) error {
+	disclosure := d.disclosures[p.nodeID]
+	isLaterSync := witnessed.GetRunId() == d.host.identity.RunId && disclosure.IsContradictedBy(witnessed.SyncCount)
+	if !isLaterSync && !d.isLaterRun(p, witnessed) {
 		return nil
 	}
 	return fmt.Errorf("%w: node %d remembers sync %d of run %d, so this process has resumed from a snapshot of its memory",
@@ -32,8 +40,8 @@ func (h *Host) checkResumption(p *peer, witnessed *pb.SyncCounter) error {
 }
 
 // isLaterRun reports whether p, which has agreed with this run, now remembers a later one.
-func (h *Host) isLaterRun(p *peer, witnessed *pb.SyncCounter) bool {
-	e := &h.evidence
+func (d *resumptionDetector) isLaterRun(p *peer, witnessed *pb.SyncCounter) bool {
+	e := &d.host.witness.evidence
 	// After a known rollback, a witness that was restored itself can remember one of the lost runs again.
 	hasLostRuns := e.state.IsRolledBack || e.state.MaskedRollbackRunNumber != 0 || slices.Contains(e.state.AbandonedRunIds, witnessed.GetRunId())
 	return witnessed.GetRunNumber() > e.runNumber && e.comparisons[p.storeID] == counterAgrees && !hasLostRuns
@@ -45,13 +53,14 @@ func (h *Host) isLaterRun(p *peer, witnessed *pb.SyncCounter) bool {
 // the witness has now returned with its original disk. Every other store of its groups is then in the same state, so
 // none must be moved aside. That witness lacks the counter that this store remembers of it, and reports so once it has
 // compared the two. This store then repeats its own comparison, as if the witness had not agreed before.
-func (h *Host) checkWitnessHistory(p *peer, message *pb.Evidence) bool {
-	hasRestarted := h.evidence.peerCounters[p.storeID].GetRunId() != p.runID
-	if !hasRestarted || !h.isLaterRun(p, message.WitnessedCounter) {
+func (d *resumptionDetector) checkWitnessHistory(p *peer, message *pb.Evidence) bool {
+	h := d.host
+	hasRestarted := h.witness.evidence.peerCounters[p.storeID].GetRunId() != p.runID
+	if !hasRestarted || !d.isLaterRun(p, message.WitnessedCounter) {
 		return true
 	}
 	if message.HasServedAfterRollback || message.IsCurrent && !message.IsIntact {
-		delete(h.evidence.comparisons, p.storeID)
+		delete(h.witness.evidence.comparisons, p.storeID)
 		return true
 	}
 	return message.ReleasesCounter
@@ -59,14 +68,14 @@ func (h *Host) checkWitnessHistory(p *peer, message *pb.Evidence) bool {
 
 // isFromResumedProcess reports whether the counter of envelope is lower than one that its run has sent before. So is
 // that of an envelope that a broken connection has delayed, which may be lost like any other.
-func (h *Host) isFromResumedProcess(p *peer, envelope *pb.Envelope) bool {
-	known := h.evidence.peerCounters[p.storeID]
+func (d *resumptionDetector) isFromResumedProcess(p *peer, envelope *pb.Envelope) bool {
+	known := d.host.witness.evidence.peerCounters[p.storeID]
 	return known.GetRunId() == p.runID && envelope.SyncCount < known.GetSyncCount()
 }
 
 // refuseEnvelope answers a heartbeat with the counter that this store remembers.
-func (h *Host) refuseEnvelope(p *peer, envelope *pb.Envelope) {
+func (d *resumptionDetector) refuseEnvelope(p *peer, envelope *pb.Envelope) {
 	if envelope.Liveness != nil {
-		h.queueLivenessHeartbeat(p)
+		d.host.sender.queueLivenessHeartbeat(p)
 	}
 }

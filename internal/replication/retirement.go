@@ -74,14 +74,15 @@ func (r *replica) pollSuccessors() { r.requestSuccessors(r.retirement.nodeIDs, r
 
 func (r *replica) requestSuccessors(nodeIDs []uint32, key []byte) {
 	for _, nodeID := range nodeIDs {
-		r.host.queueMessage(nodeID, &pb.Message{
+		r.host.sender.queueMessage(nodeID, &pb.Message{
 			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: key,
 			Index: r.hardState.commit,
 		})
 	}
 }
 
-func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
+func (m *messageRouter) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
+	h := m.host
 	status, found := h.Lookup(request.Context)
 	descriptor := status.Descriptor
 	if !found {
@@ -107,18 +108,19 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 			response.History = r.log.encodePosition(r.hardState.commit)
 		}
 	}
-	h.reply(nodeID, request, response)
+	h.sender.reply(nodeID, request, response)
 }
 
 // checkSuccessorHistory reports whether the responder's log can hold the committed entries of r. If not,
 // voters that were rolled back have replaced r while it was away, and r becomes contradicted instead.
-func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) bool {
+func (c *historyChecker) checkSuccessorHistory(nodeID uint32, response *pb.Message) bool {
+	r := c.replica
 	descriptor := response.GroupDescriptor
 	if descriptor.GroupId != r.groupID || r.isSupersededBy(descriptor) {
 		return true
 	}
 	applied := &pb.LogPosition{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}
-	if r.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: applied, TermHistory: response.TermHistory}) {
+	if c.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: applied, TermHistory: response.TermHistory}) {
 		return true
 	}
 	r.retirement = nil
@@ -126,16 +128,17 @@ func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) boo
 	return false
 }
 
-func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
+func (m *messageRouter) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
+	h := m.host
 	r, descriptor := h.replicaTable.byGroupID[response.GroupId], response.GroupDescriptor
 	if r != nil && r.lifecycle != stateRetiring {
-		r.handleForkPollResponse(nodeID, response)
+		r.history.handleForkPollResponse(nodeID, response)
 		return
 	}
 	if r == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
 		return
 	}
-	if !r.checkSuccessorHistory(nodeID, response) {
+	if !r.history.checkSuccessorHistory(nodeID, response) {
 		return
 	}
 	t := r.retirement
@@ -147,7 +150,7 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	if response.Reject || descriptor.Generation != t.successor.Generation {
 		return
 	}
-	if storeID := h.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
+	if storeID := h.peerTable.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
 		t.holderStoreIDs = append(t.holderStoreIDs, storeID)
 	}
 	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }

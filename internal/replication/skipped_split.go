@@ -28,7 +28,8 @@ func (s confirmedSpans) isCreatedInThisRun(child *Descriptor) bool {
 
 // confirmSkippedChild gives a replica that a snapshot creates the confirmation that applySplit would have
 // given it, unless the store may have held its group before.
-func (r *replica) confirmSkippedChild() {
+func (v *voter) confirmSkippedChild() {
+	r := v.replica
 	if r.host.tombstones[r.groupID] == nil && r.host.confirmedSpans.isCreatedInThisRun(r.descriptor) {
 		r.election.Confirm()
 	}

@@ -46,7 +46,13 @@ type installPlan struct {
 	err            error
 }
 
-func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer) (*pb.SnapshotOfferResponse, error) {
+// snapshotReceiver admits and installs snapshots. Its sessions reserve their key spans.
+type snapshotReceiver struct {
+	host             *Host
+	snapshotSessions map[uint64]*snapshotSession
+}
+
+func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer) (*pb.SnapshotOfferResponse, error) {
 	if offer.GroupDescriptor == nil || offer.Applied.GetIndex() == 0 {
 		return nil, errors.New("snapshot offer lacks a descriptor or an applied position")
 	}
@@ -54,8 +60,8 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer)
 		nodeID: rpc.PeerFromContext(ctx), offer: offer,
 		chunks: make(chan snapshotDelivery, 1), abandoned: make(chan struct{}),
 	}
-	return callOnLoop(h, func() (*pb.SnapshotOfferResponse, error) {
-		err := h.admitSnapshot(session)
+	return callOnLoop(s.host, func() (*pb.SnapshotOfferResponse, error) {
+		err := s.admitSnapshot(session)
 		if errors.Is(err, errReplicaUpToDate) {
 			return &pb.SnapshotOfferResponse{IsUpToDate: true}, nil
 		}
@@ -63,39 +69,40 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer)
 	})
 }
 
-func (h *Host) admitSnapshot(session *snapshotSession) error {
-	if err := h.validateSnapshot(session); err != nil {
+func (s *snapshotReceiver) admitSnapshot(session *snapshotSession) error {
+	h := s.host
+	if err := s.validateSnapshot(session); err != nil {
 		return err
 	}
-	if len(h.snapshotSessions) >= maxReceivingSnapshots {
-		return fmt.Errorf("store is receiving %d snapshots", len(h.snapshotSessions))
+	if len(s.snapshotSessions) >= maxReceivingSnapshots {
+		return fmt.Errorf("store is receiving %d snapshots", len(s.snapshotSessions))
 	}
-	if err := h.addSnapshotSession(session); err != nil {
+	if err := s.addSnapshotSession(session); err != nil {
 		return err
 	}
 	h.goroutines.Go(func() {
-		h.receiveSnapshot(session)
-		h.inbox.postTask(func() { h.endSnapshotSession(session) })
+		s.receiveSnapshot(session)
+		h.inbox.postTask(func() { s.endSnapshotSession(session) })
 	})
 	return nil
 }
 
-func (h *Host) addSnapshotSession(session *snapshotSession) error {
-	for _, other := range h.snapshotSessions {
+func (s *snapshotReceiver) addSnapshotSession(session *snapshotSession) error {
+	for _, other := range s.snapshotSessions {
 		if other.offer.GroupDescriptor.Overlaps(session.offer.GroupDescriptor) {
 			return fmt.Errorf("store is receiving an overlapping snapshot of group %d", other.offer.GroupDescriptor.GroupId)
 		}
 	}
-	if h.IsSpaceLow() {
+	if s.host.IsSpaceLow() {
 		return errors.New("store is low on space")
 	}
-	h.snapshotSessions[session.offer.SessionId] = session
+	s.snapshotSessions[session.offer.SessionId] = session
 	return nil
 }
 
 // abandonSnapshots ends the sessions of a dead sender, which would block other senders.
-func (h *Host) abandonSnapshots(nodeID uint32) {
-	for _, session := range h.snapshotSessions {
+func (s *snapshotReceiver) abandonSnapshots(nodeID uint32) {
+	for _, session := range s.snapshotSessions {
 		if session.nodeID == nodeID && !session.isAbandoned {
 			session.isAbandoned = true
 			close(session.abandoned)
@@ -104,12 +111,13 @@ func (h *Host) abandonSnapshots(nodeID uint32) {
 }
 
 // validateSnapshot is called when the snapshot is offered, and again before it is installed.
-func (h *Host) validateSnapshot(session *snapshotSession) error {
+func (s *snapshotReceiver) validateSnapshot(session *snapshotSession) error {
+	h := s.host
 	offer, descriptor := session.offer, session.offer.GroupDescriptor
 	if err := h.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
 		return err
 	}
-	if p := h.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
+	if p := h.peerTable.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
 		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
 	}
 	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.id {
@@ -120,7 +128,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	}
 	if other := h.replicaTable.findOverlapping(descriptor); other != nil {
 		// It is a parent that has yet to apply a split, or that was removed and has not been told.
-		other.suspectLeader()
+		other.campaigner.suspectLeader()
 		other.retireIfSuperseded(descriptor)
 		if other.retirement != nil {
 			other.retirement.addNodes(descriptor)
@@ -134,7 +142,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
 	case !r.may(canRespond):
 		return errors.New("replica is contradicted, or is being replaced or deleted")
-	case !r.checkSnapshotOffer(session.nodeID, offer):
+	case !r.history.checkSnapshotOffer(session.nodeID, offer):
 		return errors.New("snapshot contradicts committed entries of the replica")
 	default:
 		return r.validateSnapshotIndex(offer.Applied.Index)
@@ -152,10 +160,10 @@ func (r *replica) validateSnapshotIndex(index uint64) error {
 	return nil
 }
 
-func (h *Host) handleSnapshotChunk(chunk *pb.SnapshotChunk, call rpc.ServerCall[*rpc.Empty]) {
+func (s *snapshotReceiver) handleSnapshotChunk(chunk *pb.SnapshotChunk, call rpc.ServerCall[*rpc.Empty]) {
 	delivery := snapshotDelivery{chunk, call}
-	h.inbox.postTask(func() {
-		session := h.snapshotSessions[chunk.SessionId]
+	s.host.inbox.postTask(func() {
+		session := s.snapshotSessions[chunk.SessionId]
 		if session == nil || session.nodeID != call.Peer || len(session.chunks) > 0 {
 			delivery.finish(errSessionEnded)
 			return
@@ -173,14 +181,14 @@ func (d snapshotDelivery) finish(err error) {
 	}
 }
 
-func (h *Host) endSnapshotSession(session *snapshotSession) {
-	delete(h.snapshotSessions, session.offer.SessionId)
+func (s *snapshotReceiver) endSnapshotSession(session *snapshotSession) {
+	delete(s.snapshotSessions, session.offer.SessionId)
 	if len(session.chunks) > 0 {
 		(<-session.chunks).finish(errSessionEnded)
 	}
 }
 
-func (h *Host) receiveSnapshot(session *snapshotSession) {
+func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 	var stager *snapshotStager
 	for sequence := uint64(0); ; sequence++ {
 		var delivery snapshotDelivery
@@ -190,12 +198,12 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 			return
 		case <-session.abandoned:
 			return
-		case <-h.ctx.Done():
+		case <-s.host.ctx.Done():
 			return
 		}
 		chunk, payload := delivery.chunk, delivery.call.Payload.Bytes
 		if stager == nil {
-			stager = h.newSnapshotStager(session.offer, chunk.IsLast)
+			stager = s.newSnapshotStager(session.offer, chunk.IsLast)
 			defer stager.discard()
 		}
 		var err error
@@ -203,7 +211,7 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(payload):
 			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
 		case chunk.IsLast:
-			err = h.installSnapshot(session, stager, payload)
+			err = s.installSnapshot(session, stager, payload)
 		default:
 			err = stager.addRows(payload)
 		}
@@ -214,9 +222,10 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 	}
 }
 
-func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager, lastPayload []byte) error {
+func (s *snapshotReceiver) installSnapshot(session *snapshotSession, stager *snapshotStager, lastPayload []byte) error {
+	h := s.host
 	plans := make(chan installPlan, 1)
-	h.inbox.postTask(func() { h.planInstall(session, plans) })
+	h.inbox.postTask(func() { s.planInstall(session, plans) })
 	var plan installPlan
 	select {
 	case plan = <-plans:
@@ -231,7 +240,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	}
 	h.config.FaultHook.Reach(PointSnapshotBeforeInstall)
 	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
-	stateMachine, err := h.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
+	stateMachine, err := s.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
 	if err != nil {
 		// It is unknown whether the stopped replica's state is still in the store.
 		if h.ctx.Err() == nil {
@@ -245,17 +254,17 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		r.stateMachine.Store(&stateMachine)
 		r.descriptor, r.applied, r.hardState, r.isDiverged = descriptor, applied, plan.hardState, false
 		r.changeDigests.reset(session.offer.Applied)
-		r.historyPoll = nil
-		r.needsComparison = isForLearner(session.offer)
-		r.isUncomparedCopy = applied.term >= firstLeaderTerm // A group without entries has just been created.
-		r.checksum = nil
-		r.isCommitTermUnknown = true
+		r.history.historyPoll = nil
+		r.comparer.needsComparison = isForLearner(session.offer)
+		r.comparer.isUncomparedCopy = applied.term >= firstLeaderTerm // A group without entries has just been created.
+		r.comparer.checksum = nil
+		r.history.isCommitTermUnknown = true
 		if !plan.keepsLogSuffix {
 			r.log = newRaftLog(h.store, r.groupID, session.offer.Applied)
 		} else if applied.index > r.log.truncated.index {
 			r.log.truncate(applied.index)
 		}
-		r.protectedIndex = min(r.protectedIndex, r.log.lastIndex()) // protectLogs also runs during the install.
+		r.history.protectedIndex = min(r.history.protectedIndex, r.log.lastIndex()) // protectLogs also runs during the install.
 		r.log.termHistory = session.offer.TermHistory
 		r.log.archiveTermHistory()
 		r.election.LearnDescriptor(descriptor)
@@ -267,8 +276,9 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 }
 
 // planInstall stops the replica, creating it if necessary to reserve its span, and sends one plan.
-func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
-	if err := h.validateSnapshot(session); err != nil {
+func (s *snapshotReceiver) planInstall(session *snapshotSession, plans chan<- installPlan) {
+	h := s.host
+	if err := s.validateSnapshot(session); err != nil {
 		plans <- installPlan{err: err}
 		return
 	}
@@ -278,9 +288,9 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	if isNew {
 		// It starts as a polling replica: the store may have held it before a rollback.
 		var err error
-		r, err = h.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
+		r, err = h.groups.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
-		r.confirmSkippedChild()
+		r.voter.confirmSkippedChild()
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
@@ -301,11 +311,12 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	})
 }
 
-func (h *Host) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
+func (s *snapshotReceiver) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
+	h := s.host
 	if err := stager.addRows(lastPayload); err != nil {
 		return nil, err
 	}
-	if err := h.importObserverState(stager.offer, stager.observerParts); err != nil {
+	if err := s.importObserverState(stager.offer, stager.observerParts); err != nil {
 		return nil, err
 	}
 	obsoleteLog := makeGroupSpan(prefixLog, descriptor.GroupId)
@@ -320,5 +331,5 @@ func (h *Host) commitSnapshot(stager *snapshotStager, lastPayload []byte, descri
 	if err := stager.commit(obsoleteSpans, plan.hardState); err != nil {
 		return nil, err
 	}
-	return h.newStateMachine(descriptor)
+	return h.groups.newStateMachine(descriptor)
 }

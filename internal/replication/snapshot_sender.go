@@ -32,38 +32,56 @@ func computeChunkChecksum(payload []byte) uint32 {
 	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
 }
 
+// snapshotScheduler decides when a replica sends a snapshot to another member.
+type snapshotScheduler struct {
+	replica *replica
+	// snapshotRetryTicks holds, by recipient, the tick before which no snapshot is started.
+	snapshotRetryTicks   map[uint64]uint64
+	runningSnapshotCount int
+}
+
 // handleSnapshotRequest serves a replica that does not exist yet or has diverged. A snapshot holds
 // only committed state, so any verified replica may send one. Without a leader all do: the missing replicas
 // may be the ones whose votes the group needs.
-func (r *replica) handleSnapshotRequest(replicaID uint64) {
+func (s *snapshotScheduler) handleSnapshotRequest(replicaID uint64) {
+	r := s.replica
 	if member := r.descriptor.FindReplica(replicaID); member != nil && (r.leader != nil || r.leaderID == 0) {
-		r.scheduleSnapshot(member)
+		s.scheduleSnapshot(member)
 	}
 }
 
-func (r *replica) isSnapshotPending(replicaID uint64) bool {
-	return r.snapshotRetryTicks[replicaID] == snapshotPendingTick
+func (s *snapshotScheduler) isSnapshotPending(replicaID uint64) bool {
+	return s.snapshotRetryTicks[replicaID] == snapshotPendingTick
 }
 
-func (r *replica) scheduleSnapshot(recipient *pb.Replica) {
+func (s *snapshotScheduler) scheduleSnapshot(recipient *pb.Replica) {
+	r := s.replica
 	h := r.host
-	if !h.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
+	if !h.peerTable.isMemberLive(recipient) || h.tickCount < s.snapshotRetryTicks[recipient.ReplicaId] {
 		return
 	}
-	if r.snapshotRetryTicks == nil {
-		r.snapshotRetryTicks = map[uint64]uint64{}
+	if s.snapshotRetryTicks == nil {
+		s.snapshotRetryTicks = map[uint64]uint64{}
 	}
-	r.snapshotRetryTicks[recipient.ReplicaId] = snapshotPendingTick
-	h.snapshotQueue = append(h.snapshotQueue, snapshotJob{r, recipient})
-	h.startQueuedSnapshots()
+	s.snapshotRetryTicks[recipient.ReplicaId] = snapshotPendingTick
+	h.snapshots.snapshotQueue = append(h.snapshots.snapshotQueue, snapshotJob{r, recipient})
+	h.snapshots.startQueuedSnapshots()
 }
 
-func (h *Host) startQueuedSnapshots() {
-	for len(h.snapshotQueue) > 0 && h.sendingSnapshotCount < maxSendingSnapshots {
-		r, recipient := h.snapshotQueue[0].replica, h.snapshotQueue[0].recipient
-		h.snapshotQueue = h.snapshotQueue[1:]
-		if !r.may(canServe) || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
-			delete(r.snapshotRetryTicks, recipient.ReplicaId)
+// snapshotSender streams the queued snapshots, at most maxSendingSnapshots at once.
+type snapshotSender struct {
+	host                 *Host
+	snapshotQueue        []snapshotJob
+	sendingSnapshotCount int
+}
+
+func (s *snapshotSender) startQueuedSnapshots() {
+	h := s.host
+	for len(s.snapshotQueue) > 0 && s.sendingSnapshotCount < maxSendingSnapshots {
+		r, recipient := s.snapshotQueue[0].replica, s.snapshotQueue[0].recipient
+		s.snapshotQueue = s.snapshotQueue[1:]
+		if !r.may(canServe) || !h.peerTable.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
+			delete(r.snapshots.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}
 		// A failed read of the history panics, which must not leave the view open.
@@ -71,22 +89,23 @@ func (h *Host) startQueuedSnapshots() {
 		view, err := h.openView(r.descriptor)
 		failStoreOnError(err)
 		observerParts := h.config.Observer.ExportState(r.groupID)
-		h.sendingSnapshotCount++
-		r.runningSnapshotCount++
+		s.sendingSnapshotCount++
+		r.snapshots.runningSnapshotCount++
 		h.goroutines.Go(func() {
 			defer view.Close()
-			index, err := h.sendSnapshot(view, observerParts, history, recipient)
-			h.inbox.postTask(func() { r.finishSnapshot(recipient, index, err) })
+			index, err := s.sendSnapshot(view, observerParts, history, recipient)
+			h.inbox.postTask(func() { r.snapshots.finishSnapshot(recipient, index, err) })
 		})
 	}
 }
 
-func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error) {
+func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, err error) {
+	r := s.replica
 	h := r.host
-	h.sendingSnapshotCount--
-	r.runningSnapshotCount--
+	h.snapshots.sendingSnapshotCount--
+	s.runningSnapshotCount--
 	// The delay also lets requests that were sent before the snapshot arrived expire.
-	r.snapshotRetryTicks[recipient.ReplicaId] = h.tickCount + retryTicks
+	s.snapshotRetryTicks[recipient.ReplicaId] = h.tickCount + retryTicks
 	if err != nil {
 		r.getLogger().Debug("snapshot not delivered", "peer_node_id", recipient.NodeId, "error", err)
 	} else if r.leader != nil {
@@ -94,11 +113,12 @@ func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error)
 		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.term), Index: &index})
 		r.wake()
 	}
-	h.startQueuedSnapshots()
+	h.snapshots.startQueuedSnapshots()
 }
 
 // sendSnapshot streams observerParts and view, one chunk at a time, and returns its applied index.
-func (h *Host) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
+func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
+	h := s.host
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
 		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{}, TermHistory: history,

@@ -35,7 +35,8 @@ type snapshotStager struct {
 
 // newSnapshotStager stages a snapshot of one chunk in a batch, because an ingestion forces a
 // memtable flush, and a larger one in table files, because a batch is held in memory.
-func (h *Host) newSnapshotStager(offer *pb.SnapshotOffer, isSingleChunk bool) *snapshotStager {
+func (s *snapshotReceiver) newSnapshotStager(offer *pb.SnapshotOffer, isSingleChunk bool) *snapshotStager {
+	h := s.host
 	stager := &snapshotStager{offer: offer, remainingSpans: h.listDataSpans(offer.GroupDescriptor)}
 	if isSingleChunk {
 		stager.spanReplacer = batchReplacer{newBatch(h.store.database, nil), h.store}

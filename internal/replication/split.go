@@ -40,7 +40,7 @@ type SplitChild struct {
 // ascend strictly inside the span. It fails with ErrDescriptorChanged unless the group is still at
 // the generation of descriptor, or with the errors of Propose.
 func (h *Host) Split(ctx context.Context, descriptor *Descriptor, children []SplitChild) error {
-	split, err := callOnLoop(h, func() (*pb.Split, error) { return h.planSplit(descriptor, children) })
+	split, err := callOnLoop(h, func() (*pb.Split, error) { return h.groups.planSplit(descriptor, children) })
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,8 @@ func (h *Host) Split(ctx context.Context, descriptor *Descriptor, children []Spl
 		&pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_Split{Split: split}})
 }
 
-func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Split, error) {
+func (g *groupLoader) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Split, error) {
+	h := g.host
 	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	switch {
 	case r == nil:
@@ -70,7 +71,7 @@ func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Spl
 			return nil, fmt.Errorf("child group ID %d of group %d is zero or in use", child.GroupID, r.groupID)
 		}
 		leaderID := r.id
-		if member := r.findSuccessorOnNode(child.LeaderNodeID); member != nil {
+		if member := r.leader.findSuccessorOnNode(child.LeaderNodeID); member != nil {
 			leaderID = member.ReplicaId
 		}
 		split.Children = append(split.Children, &pb.Split_Child{GroupId: child.GroupID, StartKey: child.StartKey, LeaderReplicaId: leaderID})
@@ -81,19 +82,20 @@ func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Spl
 
 // applySplit creates the children in one batch with the parent's new descriptor. No child can exist
 // yet, or can have voted: it would have overlapped the parent.
-func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
+func (a *applier) applySplit(entry *raftpb.Entry, split *pb.Split) {
+	r := a.replica
 	h := r.host
 	h.config.FaultHook.Reach(PointSplitBeforeApply)
-	batch := r.newHostCommandBatch()
-	parent := r.makeNextDescriptor(entry)
+	batch := a.newHostCommandBatch()
+	parent := a.makeNextDescriptor(entry)
 	children := make([]*replica, len(split.Children))
 	for i, child := range slices.Backward(split.Children) {
 		descriptor := parent.CloneVT()
 		descriptor.GroupId, descriptor.StartKey = child.GroupId, child.StartKey
 		parent.EndKey = child.StartKey
-		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.encodeHostCommandPosition(entry))
+		children[i] = h.groups.writeNewGroup(batch, descriptor, child.LeaderReplicaId, a.encodeHostCommandPosition(entry))
 		children[i].inheritVerification(r, batch)
-		children[i].parentTerms = r.listTermStarts(entry.GetIndex())
+		children[i].applier.parentTerms = a.listTermStarts(entry.GetIndex())
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
 	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {
@@ -103,7 +105,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		return nil
 	}))
 	batch.descriptor = parent
-	r.commitHostCommand(entry, batch)
+	a.commitHostCommand(entry, batch)
 	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
 		// The batch holds this replica's vote for itself, which must be durable before it leads.
 		failStoreOnError(h.store.Sync())
@@ -118,17 +120,17 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		child.startNewGroup(split.Children[i].LeaderReplicaId, r.election.IsConfirmed())
 	}
 	r.publishStatus()
-	h.deliverEarlyMessages()
+	h.router.deliverEarlyMessages()
 }
 
 // writeNewGroup adds the initial state of a group to batch, and returns its local replica. The group continues the
 // digests of origin.
-func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64, origin *pb.LogPosition) *replica {
+func (g *groupLoader) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64, origin *pb.LogPosition) *replica {
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
 	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
 	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
 	writeReplicaState(batch.setMessage, descriptor, state, position, true)
-	r, err := h.newReplica(descriptor, state, position, newRaftLog(h.store, descriptor.GroupId, position))
+	r, err := g.newReplica(descriptor, state, position, newRaftLog(g.host.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r
 }
@@ -151,7 +153,7 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 	default:
 		r.startNode()
 		r.stepLocalHeartbeat(leaderID, initialIndex)
-		r.suspicionTicks = liveness.TimeoutTicks
+		r.campaigner.suspicionTicks = liveness.TimeoutTicks
 	}
 }
 

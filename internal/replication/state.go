@@ -117,7 +117,7 @@ func (c openChecks) selectRunningState() replicaState {
 }
 
 func (r *replica) listOpenChecks() openChecks {
-	return openChecks{r.election.IsPolling(), r.historyPoll != nil, r.needsComparison, r.isDiverged}
+	return openChecks{r.election.IsPolling(), r.history.historyPoll != nil, r.comparer.needsComparison, r.isDiverged}
 }
 
 // may reports whether the replica's present state has permission.

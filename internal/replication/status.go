@@ -80,7 +80,7 @@ func (r *replica) getStatus() (ReplicaStatus, bool) {
 
 // storeStatus makes the replica's state visible to other goroutines.
 func (r *replica) storeStatus() {
-	if !r.isApplying {
+	if !r.applier.isApplying {
 		r.appliedIndex.Store(r.applied.index)
 	}
 	r.published.Store(&ReplicaStatus{

@@ -1,59 +1,75 @@
 package replication
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
+// voter passes term polls, votes and confirmations between Raft, the peers and the election machine.
+type voter struct {
+	replica *replica
+	// voteRequestNonce is the nonce of the last vote request that Raft was given.
+	voteRequestNonce uint64
+}
+
 // pollTerms asks every member that has not responded yet for its term. See package election.
-func (r *replica) pollTerms() {
+func (v *voter) pollTerms() {
+	r := v.replica
 	for _, member := range r.election.PolledMembers() {
-		r.host.subscribeToPeer(member.NodeId)
+		r.host.peerTable.subscribeToPeer(member.NodeId)
 		r.rememberNode(member.ReplicaId, member.NodeId)
-		r.pollMember(member)
+		v.pollMember(member)
 	}
-	r.finishPollIfSafe()
+	v.finishPollIfSafe()
 }
 
 // pollMember also asks a node that now has another store. That store may know that r was removed.
-func (r *replica) pollMember(member *pb.Replica) {
-	if request := r.election.MakeTermRequest(member.ReplicaId, r.getLocalState()); request != nil && r.host.findLiveStoreID(member.NodeId) != 0 {
+func (v *voter) pollMember(member *pb.Replica) {
+	r := v.replica
+	if request := r.election.MakeTermRequest(member.ReplicaId, v.getLocalState()); request != nil && r.host.peerTable.findLiveStoreID(member.NodeId) != 0 {
 		r.send(member.ReplicaId, request)
 	}
 }
 
-func (r *replica) handleTermRequest(request *pb.Message) {
-	response := r.election.HandleTermRequest(request, r.getLocalState())
+func (v *voter) handleTermRequest(request *pb.Message) {
+	r := v.replica
+	response := r.election.HandleTermRequest(request, v.getLocalState())
 	last := r.log.lastPosition()
 	response.Index = last.index
 	response.LogTerm = last.term
 	r.send(request.FromReplicaId, response)
 	member := r.descriptor.FindReplica(request.FromReplicaId)
 	if member != nil && r.election.NeedsTermResponse(member.ReplicaId, request.ProofLevel) {
-		r.pollMember(member)
+		v.pollMember(member)
 	}
 }
 
-func (r *replica) handleTermResponse(response *pb.Message) {
-	r.recordLongerLog(response)
+func (v *voter) handleTermResponse(response *pb.Message) {
+	r := v.replica
+	r.campaigner.recordLongerLog(response)
 	isCurrent := r.election.HandleTermResponse(response)
 	if isCurrent {
 		r.learnDescriptor(response.GroupDescriptor)
-		r.finishPollIfSafe()
+		v.finishPollIfSafe()
 	}
 }
 
-func (r *replica) finishPollIfSafe() {
+func (v *voter) finishPollIfSafe() {
+	r := v.replica
 	if !r.may(canRespond) {
 		return
 	}
-	vote, isFinished := r.election.FinishPoll(r.getLocalState())
+	vote, isFinished := r.election.FinishPoll(v.getLocalState())
 	if !isFinished {
 		return
 	}
-	if vote != r.getVote() {
+	if vote != v.getVote() {
 		r.hardState.term = vote.Term
 		r.hardState.vote = vote.CandidateID
 		r.submitWrite(logWrite{hardState: r.hardState})
@@ -62,69 +78,37 @@ func (r *replica) finishPollIfSafe() {
 	r.probeMembers()
 }
 
-func (r *replica) requestConfirmation() {
+func (v *voter) requestConfirmation() {
+	r := v.replica
 	if r.leader != nil {
-		r.handleConfirmationRequest(r.id, r.election.Nonce())
+		v.handleConfirmationRequest(r.id, r.election.Nonce())
 	} else {
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_CONFIRMATION_REQUEST, Nonce: r.election.Nonce()})
 	}
 }
 
 // handleConfirmationRequest collects nonces for one entry at the next tick.
-func (r *replica) handleConfirmationRequest(replicaID, nonce uint64) {
+func (v *voter) handleConfirmationRequest(replicaID, nonce uint64) {
+	r := v.replica
 	if r.leader != nil {
 		r.leader.unconfirmedNonces[replicaID] = nonce
 		r.wake()
 	}
 }
 
-func (r *replica) proposeConfirmation() {
-	if nonces := slices.Collect(maps.Values(r.leader.unconfirmedNonces)); len(nonces) > 0 {
-		clear(r.leader.unconfirmedNonces)
+func (l *leaderState) proposeConfirmation() {
+	if nonces := slices.Collect(maps.Values(l.unconfirmedNonces)); len(nonces) > 0 {
+		clear(l.unconfirmedNonces)
 		// The requesters repeat their requests if the entry is lost.
-		r.proposeHostCommand(&pb.HostCommand{Operation: &pb.HostCommand_Confirmation{Confirmation: &pb.Confirmation{Nonces: nonces}}}, nil)
+		l.replica.requests.proposeHostCommand(&pb.HostCommand{Operation: &pb.HostCommand_Confirmation{Confirmation: &pb.Confirmation{Nonces: nonces}}}, nil)
 	}
 }
 
-func (r *replica) applyConfirmation(confirmation *pb.Confirmation) {
+func (v *voter) applyConfirmation(confirmation *pb.Confirmation) {
+	r := v.replica
 	isNewlyConfirmed := r.election.ApplyConfirmation(confirmation)
 	if isNewlyConfirmed {
 		r.storeStatus()
-	}
-}
-
-// describeAcknowledgedEntry puts into a heartbeat an entry that its recipient has acknowledged.
-func (r *replica) describeAcknowledgedEntry(heartbeat *pb.Message, index uint64) {
-	heartbeat.ReplicatedIndex = r.replicatedIndex
-	if heartbeat.LogTerm = r.log.findTerm(index); heartbeat.LogTerm == 0 {
-		heartbeat.Commit = 0 // the recipient cannot verify it, and needs a snapshot anyway
-	} else {
-		heartbeat.Index = index
-		heartbeat.Nonce = r.log.findProposalID(index)
-	}
-}
-
-// detectRegressedLog keeps Raft from trusting a heartbeat's commit index if the log has lost what
-// it acknowledged. Raft would panic on a short log, and would commit the wrong entries on a log that
-// was rolled back to a suffix of an older term.
-func (r *replica) detectRegressedLog(heartbeat *pb.Message) {
-	if heartbeat.Index > r.hardState.commit && !r.log.contains(logPosition{heartbeat.Index, heartbeat.LogTerm}) {
-		heartbeat.Commit = 0
-		r.send(heartbeat.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_LOG_REGRESSED, Term: heartbeat.Term})
-	}
-}
-
-// handleRegressedLog ends the term. Raft never resends an entry that a follower has acknowledged,
-// but the next leader starts without that knowledge and refills the log.
-func (r *replica) handleRegressedLog(message *pb.Message) {
-	if r.leader == nil || message.Term != r.hardState.term {
-		return
-	}
-	if follower := r.leader.getFollower(message.FromReplicaId); !follower.isRegressed {
-		follower.isRegressed, r.leader.needsNewTerm = true, true
-		r.host.metrics.regressedLogs.Inc()
-		r.getLogger().Warn("follower has lost acknowledged log entries", "peer_node_id", r.findNodeID(message.FromReplicaId))
-		r.wake()
 	}
 }
 
@@ -134,7 +118,7 @@ func (r *replica) handleRegressedLog(message *pb.Message) {
 // lose committed writes, so it is refused for a store that a witness has contradicted.
 func (h *Host) AttestStore() (int, error) {
 	return callOnLoop(h, func() (attestedCount int, err error) {
-		if err := h.attestEvidence(); err != nil {
+		if err := h.witness.attestEvidence(); err != nil {
 			return 0, err
 		}
 		for _, r := range h.replicaTable.ordered {
@@ -153,4 +137,62 @@ func (h *Host) AttestStore() (int, error) {
 		h.config.Logger.Warn("store attested by an operator", "replica_count", attestedCount)
 		return attestedCount, nil
 	})
+}
+
+func (v *voter) getVote() election.Vote {
+	r := v.replica
+	return election.Vote{Term: r.hardState.term, CandidateID: r.hardState.vote}
+}
+
+func (v *voter) getLocalState() election.LocalState {
+	r := v.replica
+	return election.LocalState{Descriptor: r.descriptor, Vote: v.getVote(), IsStoreProved: r.isProved()}
+}
+
+// handleVoteResponse passes a rejection to Raft, and a granted vote to the election machine.
+func (v *voter) handleVoteResponse(response *pb.Message) {
+	r := v.replica
+	if response.Reject {
+		r.step(decodeRaftMessage(response))
+		r.drainReady()
+		return
+	}
+	v.applyTally(r.election.RecordVote(response, v.getLocalState()))
+}
+
+// attachVoteNonces makes Raft's responses to a vote request repeat its nonce, which their contexts
+// hold until they are sent. Raft's output is drained after every vote request, so that a response
+// among responses belongs to the last one.
+func (v *voter) attachVoteNonces(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgVoteResp {
+			response.Context = binary.BigEndian.AppendUint64(nil, v.voteRequestNonce)
+		}
+	}
+}
+
+func (v *voter) handleVoteCheckRequest(request *pb.Message) {
+	r := v.replica
+	if response := r.election.HandleVoteCheckRequest(request, v.getLocalState()); response != nil {
+		r.send(request.FromReplicaId, response)
+	}
+}
+
+func (v *voter) handleVoteCheckResponse(response *pb.Message) {
+	v.applyTally(v.replica.election.HandleVoteCheckResponse(response, v.getLocalState()))
+}
+
+func (v *voter) applyTally(tally election.Tally) {
+	r := v.replica
+	switch {
+	case tally.IsElected:
+		for _, voterID := range tally.VoterIDs {
+			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.term)})
+		}
+		r.drainReady()
+	case tally.CheckRequest != nil:
+		for _, voterID := range tally.VoterIDs {
+			r.send(voterID, tally.CheckRequest.CloneVT())
+		}
+	}
 }

@@ -129,7 +129,7 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 		return result, 0, &NotLeaderError{GroupID: descriptor.GroupId}
 	}
 	failures := []error{fmt.Errorf("no replica of group %d in another site answered at index %d", descriptor.GroupId, minAppliedIndex)}
-	for _, member := range t.host.shuffleMembers(descriptor) {
+	for _, member := range t.host.peerTable.shuffleMembers(descriptor) {
 		if member.Site == descriptor.Replicas[ownIndex].Site || !transport.IsReachable(member.NodeId) {
 			continue
 		}
@@ -146,11 +146,11 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 }
 
 // shuffleMembers returns the replicas of descriptor in random order, except that those of silent stores are last.
-func (h *Host) shuffleMembers(descriptor *Descriptor) []*pb.Replica {
+func (t *peerTable) shuffleMembers(descriptor *Descriptor) []*pb.Replica {
 	var responsive, silent []*pb.Replica
 	for _, i := range rand.Perm(len(descriptor.Replicas)) {
 		member := descriptor.Replicas[i]
-		if h.isListedAsSilent(member.NodeId) {
+		if t.isListedAsSilent(member.NodeId) {
 			silent = append(silent, member)
 		} else {
 			responsive = append(responsive, member)
@@ -252,7 +252,7 @@ func (t *TwoSiteReader[Query, Result]) checkDisputedGroups(ctx context.Context) 
 	for {
 		select {
 		case groupID := <-t.disputes:
-			t.host.runScheduledCheck(ctx, groupID, nil)
+			t.host.checks.runScheduledCheck(ctx, groupID, nil)
 			t.disputedGroups.Delete(groupID)
 		case <-ctx.Done():
 			return

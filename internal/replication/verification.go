@@ -58,8 +58,9 @@ type historyPoll struct {
 	isAgreeing       map[uint64]bool
 }
 
-func (r *replica) startHistoryPoll() {
-	r.historyPoll = &historyPoll{
+func (c *historyChecker) startHistoryPoll() {
+	r := c.replica
+	c.historyPoll = &historyPoll{
 		nonce: newRandomID(), startIndex: r.applied.index,
 		pendingResponses: map[uint64]*pb.LogPosition{}, isAgreeing: map[uint64]bool{r.id: true},
 	}
@@ -67,32 +68,34 @@ func (r *replica) startHistoryPoll() {
 
 // inheritVerification gives a new child the state of verification of the rows that it takes from parent.
 func (r *replica) inheritVerification(parent *replica, batch *Batch) {
-	if parent.historyPoll != nil {
-		r.startHistoryPoll()
+	if parent.history.historyPoll != nil {
+		r.history.startHistoryPoll()
 	}
-	r.isUncomparedCopy = parent.isUncomparedCopy
-	if parent.needsComparison {
-		r.needsComparison = true
+	r.comparer.isUncomparedCopy = parent.comparer.isUncomparedCopy
+	if parent.comparer.needsComparison {
+		r.comparer.needsComparison = true
 		batch.Delete(makeStateKey(r.groupID, suffixCompared))
 	}
 }
 
 // tickVerification repeats the requests of an unverified replica.
-func (r *replica) tickVerification() {
-	if poll := r.historyPoll; poll != nil && r.host.tickCount >= poll.nextRetryTick {
+func (c *historyChecker) tickVerification() {
+	r := c.replica
+	if poll := c.historyPoll; poll != nil && r.host.tickCount >= poll.nextRetryTick {
 		poll.nextRetryTick = r.host.tickCount + retryTicks
 		for _, member := range r.descriptor.Replicas {
-			r.requestHistory(member)
+			c.requestHistory(member)
 		}
-		r.compareHistories()
+		c.compareHistories()
 	}
-	if r.needsComparison || r.isUncomparedCopy {
-		r.requestComparison()
+	if r.comparer.needsComparison || r.comparer.isUncomparedCopy {
+		r.comparer.requestComparison()
 	}
 }
 
-func (r *replica) requestHistory(member *pb.Replica) {
-	if poll := r.historyPoll; poll != nil && r.may(canRespond) && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
+func (c *historyChecker) requestHistory(member *pb.Replica) {
+	r := c.replica
+	if poll := c.historyPoll; poll != nil && r.may(canRespond) && !poll.isAgreeing[member.ReplicaId] && r.host.peerTable.isMemberLive(member) {
 		r.send(member.ReplicaId, &pb.Message{
 			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.index, LogTerm: r.applied.term,
 		})
@@ -100,7 +103,8 @@ func (r *replica) requestHistory(member *pb.Replica) {
 }
 
 // handleHistoryRequest answers even while unverified, so that a group can restart everywhere at once.
-func (r *replica) handleHistoryRequest(request *pb.Message) {
+func (c *historyChecker) handleHistoryRequest(request *pb.Message) {
+	r := c.replica
 	index := request.Index
 	if !r.log.contains(logPosition{index, request.LogTerm}) {
 		index = min(max(index, r.log.truncated.index), r.applied.index)
@@ -108,28 +112,29 @@ func (r *replica) handleHistoryRequest(request *pb.Message) {
 	r.send(request.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_HISTORY_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(index)})
 }
 
-func (r *replica) handleHistoryResponse(response *pb.Message) {
-	if r.historyPoll != nil && response.Nonce == r.historyPoll.nonce {
-		r.recordHistory(response.FromReplicaId, response.History)
+func (c *historyChecker) handleHistoryResponse(response *pb.Message) {
+	if c.historyPoll != nil && response.Nonce == c.historyPoll.nonce {
+		c.recordHistory(response.FromReplicaId, response.History)
 	}
 }
 
 // recordHistory takes the answer of a voter, which is nil if that has no replica. It keeps the lower of
 // two pending responses, because a voter that stays ahead would otherwise never be compared.
-func (r *replica) recordHistory(replicaID uint64, response *pb.LogPosition) {
-	poll := r.historyPoll
+func (c *historyChecker) recordHistory(replicaID uint64, response *pb.LogPosition) {
+	poll := c.historyPoll
 	if poll == nil {
 		return
 	}
 	if pending := poll.pendingResponses[replicaID]; pending == nil || response.GetIndex() < pending.Index {
 		poll.pendingResponses[replicaID] = response
 	}
-	r.compareHistories()
+	c.compareHistories()
 }
 
 // compareHistories compares the answers whose index this replica has reached, and may end the poll.
-func (r *replica) compareHistories() {
-	poll := r.historyPoll
+func (c *historyChecker) compareHistories() {
+	r := c.replica
+	poll := c.historyPoll
 	for replicaID, response := range poll.pendingResponses {
 		switch position := decodePosition(response); {
 		case position.index > r.applied.index && !r.log.contains(position):
@@ -149,10 +154,10 @@ func (r *replica) compareHistories() {
 	}
 	switch {
 	case isMajority(true):
-		r.historyPoll = nil
+		c.historyPoll = nil
 		r.publishStatus()
 	case isMajority(false):
-		r.startHistoryPoll() // It resumes if an operator keeps this history.
-		r.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", r.applied.index))
+		c.startHistoryPoll() // It resumes if an operator keeps this history.
+		c.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", r.applied.index))
 	}
 }

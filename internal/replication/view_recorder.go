@@ -29,16 +29,16 @@ func (h *Host) recordViews(groupID uint64) (*viewRecorder, error) {
 	}
 	recorder := &viewRecorder{views: make(chan *View, maxRecordedViews)}
 	h.inbox.postTask(func() {
-		if r.isApplying || recorder.addView(r) {
-			r.viewRecorders = append(r.viewRecorders, recorder)
+		if r.applier.isApplying || recorder.addView(r) {
+			r.applier.viewRecorders = append(r.applier.viewRecorders, recorder)
 		}
 	})
 	return recorder, nil
 }
 
 // feedViewRecorders runs while no apply task of r does.
-func (r *replica) feedViewRecorders() {
-	r.viewRecorders = slices.DeleteFunc(r.viewRecorders, func(recorder *viewRecorder) bool { return !recorder.addView(r) })
+func (a *applier) feedViewRecorders() {
+	a.viewRecorders = slices.DeleteFunc(a.viewRecorders, func(recorder *viewRecorder) bool { return !recorder.addView(a.replica) })
 }
 
 // addView reports whether the recording continues.

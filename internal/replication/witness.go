@@ -6,7 +6,6 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
-	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -33,8 +32,6 @@ type witnessState struct {
 	// peerCounters and unwrittenCounters are indexed by store ID. Their values are immutable.
 	peerCounters      map[uint64]*pb.SyncCounter
 	unwrittenCounters map[uint64]*pb.SyncCounter
-	// disclosures are indexed by node ID. They outlive the state of a silent peer.
-	disclosures map[uint32]proof.Disclosure
 	// needsSync requests a synced write of the evidence at the next tick.
 	needsSync      bool
 	isWritingDrive bool
@@ -42,7 +39,7 @@ type witnessState struct {
 
 func newWitnessState() witnessState {
 	return witnessState{
-		peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}, disclosures: map[uint32]proof.Disclosure{},
+		peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{},
 	}
 }
 
@@ -77,33 +74,40 @@ func (w *evidenceWrite) addRows(batch *Batch) {
 	}
 }
 
-func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
-	e := &h.evidence
+// witness stores, sends, receives and evaluates the sync counters of evidence.
+type witness struct {
+	host     *Host
+	evidence evidence
+}
+
+func (w *witness) makeEvidenceMessage(p *peer) *pb.Evidence {
+	e := &w.evidence
 	comparison := e.comparisons[p.storeID]
-	counter := h.makeSyncCounter()
-	counter.SyncCount = h.discloseSyncCount(p)
+	counter := w.makeSyncCounter()
+	counter.SyncCount = w.host.resumption.discloseSyncCount(p)
 	return &pb.Evidence{
 		Counter: counter, WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
 		ReleasesCounter:        p.isChecked && !e.state.IsRolledBack,
 		ReleasedRunId:          p.witnessedRunID,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
-		IsCurrent:              e.isCurrent() && !h.isStoreAbandoned(), // A peer counts on a current store for an election.
+		IsCurrent:              e.isCurrent() && !w.isStoreAbandoned(), // A peer counts on a current store for an election.
 		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
 	}
 }
 
-func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
-	e := &h.evidence
+func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
+	h := w.host
+	e := &w.evidence
 	p.isCurrent = message.GetIsCurrent()
 	if message.GetRecipientRunId() != h.identity.RunId {
 		return // the peer may have yet to receive the last counter of this store's previous run
 	}
-	if !h.checkWitnessHistory(p, message) {
+	if !h.resumption.checkWitnessHistory(p, message) {
 		return
 	}
 	p.isIntact = message.IsIntact
 	witnessed := message.WitnessedCounter
-	failStoreOnError(h.checkResumption(p, witnessed))
+	failStoreOnError(h.resumption.checkResumption(p, witnessed))
 	p.isChecked = true
 	p.witnessedRunID = witnessed.GetRunId()
 	if p.witnessedSyncCount != witnessed.GetSyncCount() {
@@ -112,9 +116,9 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	}
 	switch comparison := e.comparisons[p.storeID]; {
 	case comparison == counterUnknown:
-		e.comparisons[p.storeID] = h.compareCounter(witnessed, fmt.Sprintf("node %d", p.nodeID))
-		h.evaluateEvidence()
-		h.queueLivenessHeartbeat(p)
+		e.comparisons[p.storeID] = w.compareCounter(witnessed, fmt.Sprintf("node %d", p.nodeID))
+		w.evaluateEvidence()
+		h.sender.queueLivenessHeartbeat(p)
 	case comparison == counterContradictsAfterService && witnessed.GetRunId() == h.identity.RunId:
 		e.comparisons[p.storeID] = counterContradicts // the peer has checked its logs
 	}
@@ -122,44 +126,45 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	isNewRollback := message.HasServedAfterRollback && !p.hasServedAfterRollback
 	p.hasServedAfterRollback = message.HasServedAfterRollback
 	if isNewRollback {
-		h.protectLogs()
+		w.protectLogs()
 	}
 	// While a log is protected the counter stays, so that a restart of this store protects the log again.
 	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasProtectedLog)
 	knownRunID := e.peerCounters[p.storeID].GetRunId()
 	isReleased := message.ReleasesCounter && (message.ReleasedRunId == knownRunID || message.ReleasedRunId == 0)
 	if isReleased && !isRetained && knownRunID != p.runID {
-		h.rememberCounter(message.Counter)
+		w.rememberCounter(message.Counter)
 		e.needsSync = true
 	}
 }
 
 // observeSyncCount follows the count that each envelope carries, within the run that the store remembers.
-func (h *Host) observeSyncCount(p *peer, syncCount uint64) {
-	if known := h.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
+func (w *witness) observeSyncCount(p *peer, syncCount uint64) {
+	if known := w.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
 		counter := known.CloneVT()
 		counter.SyncCount = syncCount
-		h.rememberCounter(counter)
+		w.rememberCounter(counter)
 	}
 }
 
-func (h *Host) rememberCounter(counter *pb.SyncCounter) {
-	h.evidence.peerCounters[counter.GetStoreId()] = counter
-	h.evidence.unwrittenCounters[counter.GetStoreId()] = counter
+func (w *witness) rememberCounter(counter *pb.SyncCounter) {
+	w.evidence.peerCounters[counter.GetStoreId()] = counter
+	w.evidence.unwrittenCounters[counter.GetStoreId()] = counter
 }
 
-func (h *Host) isPeerWitnessing(p *peer) bool {
-	return p.IsLive() && h.tickCount-p.witnessedTick <= witnessTimeoutTicks
+func (w *witness) isPeerWitnessing(p *peer) bool {
+	return p.IsLive() && w.host.tickCount-p.witnessedTick <= witnessTimeoutTicks
 }
 
 // recordAbsentPeers updates the absent peers while the store can acknowledge entries. Without a quorum
 // the record stays as it is, so a power loss during a recovery does not cost the store its witnesses.
-func (h *Host) recordAbsentPeers() {
-	e := &h.evidence
+func (w *witness) recordAbsentPeers() {
+	h := w.host
+	e := &w.evidence
 	var lostNodeIDs, returnedNodeIDs []uint32
-	for nodeID, p := range h.peers {
+	for nodeID, p := range h.peerTable.peers {
 		isRecorded := slices.Contains(e.state.AbsentNodeIds, nodeID)
-		switch isWitnessing := h.isPeerWitnessing(p); {
+		switch isWitnessing := w.isPeerWitnessing(p); {
 		case !isWitnessing && !isRecorded && h.tickCount > liveness.TimeoutTicks:
 			lostNodeIDs = append(lostNodeIDs, nodeID)
 		case isWitnessing && isRecorded && e.isCurrent():
@@ -182,62 +187,66 @@ func (r *replica) hasWitnessedQuorum() bool {
 		if member.NodeId == h.nodeID {
 			return member.ReplicaId == r.id
 		}
-		return h.isMemberLive(member) && !h.isPeerSilent(member.NodeId) && h.isPeerWitnessing(h.peers[member.NodeId])
+		return h.peerTable.isMemberLive(member) && !h.peerTable.isPeerSilent(member.NodeId) && h.witness.isPeerWitnessing(h.peerTable.peers[member.NodeId])
 	})
 }
 
 // syncEvidence makes a changed state durable, and advances the counter of an idle store.
-func (h *Host) syncEvidence() {
+func (w *witness) syncEvidence() {
+	h := w.host
 	isDue := h.tickCount%evidenceIntervalTicks == 0
-	isIdle := h.tickCount-h.lastSyncTick >= evidenceIntervalTicks && h.pendingLogWriteCount == 0
-	if h.evidence.needsSync || (isDue && isIdle) {
-		h.evidence.needsSync = false
-		h.submitEvidence(h.evidence.state.CloneVT())
+	isIdle := h.tickCount-h.logWriter.lastSyncTick >= evidenceIntervalTicks && h.logWriter.pendingLogWriteCount == 0
+	if w.evidence.needsSync || (isDue && isIdle) {
+		w.evidence.needsSync = false
+		w.submitEvidence(w.evidence.state.CloneVT())
 	}
 	if isDue {
-		h.startDriveWrite()
+		w.startDriveWrite()
 	}
 }
 
 // attachEvidence adds the witnessed counters to a queued log sync.
-func (h *Host) attachEvidence() {
-	if len(h.evidence.unwrittenCounters) > 0 && slices.ContainsFunc(h.logWrites, logWrite.needsSync) {
-		h.submitEvidence(nil)
+func (w *witness) attachEvidence() {
+	if len(w.evidence.unwrittenCounters) > 0 && slices.ContainsFunc(w.host.logWriter.logWrites, logWrite.needsSync) {
+		w.submitEvidence(nil)
 	}
 }
 
-func (h *Host) submitEvidence(state *pb.EvidenceState) {
-	write := &evidenceWrite{state: state, peerCounters: h.evidence.unwrittenCounters}
+func (w *witness) submitEvidence(state *pb.EvidenceState) {
+	h := w.host
+	write := &evidenceWrite{state: state, peerCounters: w.evidence.unwrittenCounters}
 	if state != nil {
-		write.replacedPins = h.evidence.pins.listReplaced()
+		write.replacedPins = h.pins.pinSets.listReplaced()
 	}
-	h.logWrites = append(h.logWrites, logWrite{evidence: write})
-	h.evidence.unwrittenCounters = map[uint64]*pb.SyncCounter{}
+	h.logWriter.logWrites = append(h.logWriter.logWrites, logWrite{evidence: write})
+	w.evidence.unwrittenCounters = map[uint64]*pb.SyncCounter{}
 }
 
 // checkDriveCounters runs on its own goroutine, because a drive may hang.
-func (h *Host) checkDriveCounters() {
+func (w *witness) checkDriveCounters() {
+	h := w.host
 	if h.config.DriveWitness == nil {
 		return
 	}
 	h.config.DriveWitness.ReadRecords(h.store.id, func(record []byte) {
 		counter := &pb.SyncCounter{}
 		if err := counter.UnmarshalVT(record); err == nil {
-			h.inbox.postTask(func() { h.compareCounter(counter, "a data drive") })
+			h.inbox.postTask(func() { w.compareCounter(counter, "a data drive") })
 		}
 	})
 	h.inbox.postTask(func() {
-		h.evidence.hasCheckedDrives = true
-		h.evaluateEvidence()
+		w.evidence.hasCheckedDrives = true
+		w.evaluateEvidence()
 	})
 }
 
-func (h *Host) startDriveWrite() {
-	e := &h.evidence
+func (w *witness) startDriveWrite() {
+	h := w.host
+	e := &w.evidence
 	if h.config.DriveWitness == nil || !e.hasCheckedDrives || e.state.IsRolledBack || e.isWritingDrive {
 		return
 	}
-	record, err := h.makeSyncCounter().MarshalVT()
+	record, err := w.makeSyncCounter().MarshalVT()
 	failStoreOnError(err)
 	e.isWritingDrive = true
 	h.goroutines.Go(func() {
