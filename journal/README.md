@@ -369,6 +369,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Repacking](repacking.md)
 - [Repair beside clients](repair-pacing.md)
 - [Repair](repair.md)
+- [Replica states and the structure of package replication](replica-states.md)
 - [Verifying a restarted replica](replica-verification.md)
 - [Restarting with a disk that may be old](restart-protocol.md)
 - [Proving that a store is current](rollback-evidence.md)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tristore/tristore/internal/replication/logstore"
 )
 
 // abandonmentReason is stored like a contradiction, so an abandoned replica stays stopped after a restart.
@@ -66,9 +68,9 @@ func (w *witness) recordAbandonment() error {
 	e.state.AbandonmentRunId = h.identity.RunId
 	e.state.IsRolledBackAfterAbandonment = false
 	e.needsSync = true // A queued write can hold the previous state.
-	batch := newBatch(h.store.database, nil)
+	batch := h.store.NewBatch(nil)
 	(&evidenceWrite{state: e.state}).addRows(batch)
-	return h.store.commit(batch, pebble.Sync)
+	return h.store.Commit(batch, pebble.Sync)
 }
 
 // ApplyAbandonedLog starts to apply the rest of an abandoned replica's log, as its election would have, and reports
@@ -82,16 +84,16 @@ func (h *Host) ApplyAbandonedLog(groupID uint64) (isDone bool, err error) {
 			return false, fmt.Errorf("the store has no usable abandoned replica of group %d", groupID)
 		case r.applier.isApplying || r.pendingWriteCount > 0 || len(r.applier.committedEntries) > 0:
 			return false, nil
-		case r.applied.index == r.log.lastIndex():
+		case r.applied.Index == r.log.LastIndex():
 			return true, nil
 		}
-		entries, err := raftStorage{r}.Entries(r.applied.index+1, r.log.lastIndex()+1, math.MaxUint64)
+		entries, err := raftStorage{r}.Entries(r.applied.Index+1, r.log.LastIndex()+1, math.MaxUint64)
 		if err != nil {
 			return false, err
 		}
 		for _, entry := range entries {
-			if !hasApplicationCommands(entry) {
-				command, _, err := decodeHostCommand(entry)
+			if !logstore.HasApplicationCommands(entry) {
+				command, _, err := logstore.DecodeHostCommand(entry)
 				failStoreOnError(err)
 				if command.GetSplit() != nil {
 					break

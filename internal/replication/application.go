@@ -5,12 +5,6 @@ import "github.com/tristore/tristore/internal/replication/replicationpb"
 // Descriptor is the replicated definition of a group. It must not be modified.
 type Descriptor = replicationpb.Descriptor
 
-// MinRowKeyByte is the lowest first byte of an application's row key. The host uses the lower ones.
-const MinRowKeyByte = 0x10
-
-// Span is the Pebble keys in [Start, End). Both bounds are required.
-type Span struct{ Start, End []byte }
-
 // Member is a node that should hold a voter.
 type Member struct {
 	NodeID uint32

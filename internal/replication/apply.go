@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -23,8 +24,8 @@ type applyTask struct {
 	proposals []*proposal
 }
 
-func getPosition(entry *raftpb.Entry) logPosition {
-	return logPosition{entry.GetIndex(), entry.GetTerm()}
+func getPosition(entry *raftpb.Entry) logstore.Position {
+	return logstore.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
 }
 
 // applier passes the committed entries of a replica to the apply workers, and executes its host commands.
@@ -52,7 +53,7 @@ func (a *applier) startApply() bool {
 	}
 	a.lastApplyTick = r.host.tickCount
 	count := 0
-	for count < len(a.committedEntries) && hasApplicationCommands(a.committedEntries[count]) {
+	for count < len(a.committedEntries) && logstore.HasApplicationCommands(a.committedEntries[count]) {
 		count++
 	}
 	if len(a.viewRecorders) > 0 {
@@ -67,11 +68,11 @@ func (a *applier) startApply() bool {
 		return true
 	}
 	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: *r.stateMachine.Load(), entries: entries}
-	task.applied = r.log.encodePosition(entries[count-1].GetIndex())
+	task.applied = r.log.EncodePosition(entries[count-1].GetIndex())
 	if len(r.requests.proposals) > 0 {
 		task.proposals = make([]*proposal, count)
 		for i, entry := range entries {
-			task.proposals[i] = r.requests.takeProposal(entry.GetTerm(), getProposalID(entry.Data))
+			task.proposals[i] = r.requests.takeProposal(entry.GetTerm(), logstore.GetProposalID(entry.Data))
 		}
 	}
 	a.isApplying, r.requests.isApplyingProposals = true, task.proposals != nil
@@ -128,48 +129,44 @@ func (w *applyPool) applyEntries(ctx context.Context, task *applyTask) (results 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	batch := newBatch(h.store.database, task.descriptor)
-	batch.filters = &h.store.filters
-	batch.skips = h.skips
-	defer batch.closeIterators()
+	batch := h.store.NewApplyBatch(task.descriptor)
+	defer batch.CloseIterators()
 	task.applied.ChangeDigest = task.replica.changeDigests.getLatest().Value
 	var digests []ChangeDigest
 	for i, entry := range task.entries {
-		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
-		timeMs, body := splitEntryData(entry.Data)
-		batch.entryStarts = append(batch.entryStarts, entryStart{offset: batch.writes.Len(), timeMs: timeMs})
+		timeMs, body := logstore.SplitEntryData(entry.Data)
+		batch.BeginEntry(entry.GetIndex(), timeMs, task.proposals != nil && task.proposals[i] != nil)
 		for len(body) > 0 {
 			var command []byte
-			if command, body, err = cutField(body); err != nil {
-				return nil, fmt.Errorf("decode entry %d: %w", batch.index, err)
+			if command, body, err = logstore.CutField(body); err != nil {
+				return nil, fmt.Errorf("decode entry %d: %w", batch.Index(), err)
 			}
 			result, err := task.stateMachine.Apply(batch, command)
 			if err != nil {
-				return nil, fmt.Errorf("entry %d: %w", batch.index, err)
+				return nil, fmt.Errorf("entry %d: %w", batch.Index(), err)
 			}
-			if batch.isProposer {
+			if batch.IsProposer() {
 				results = append(results, result)
 			}
 		}
-		if len(batch.outcomes) > 0 {
-			h.outcomes.add(entryKey{task.descriptor.GroupId, batch.index}, batch.outcomes)
-			batch.outcomes = nil
+		if outcomes := batch.TakeOutcomes(); len(outcomes) > 0 {
+			h.outcomes.add(entryKey{task.descriptor.GroupId, batch.Index()}, outcomes)
 		}
 		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
-			batch.entryStarts[i].digests = EntryDigests{Index: entry.GetIndex(), Before: task.applied.ChangeDigest, After: value}
+			batch.SetEntryDigests(EntryDigests{Index: entry.GetIndex(), Before: task.applied.ChangeDigest, After: value})
 			task.applied.ChangeDigest = value
 			digests = append(digests, ChangeDigest{Index: entry.GetIndex(), Value: value})
 		}
 	}
-	batch.entryStarts = append(batch.entryStarts, entryStart{offset: batch.writes.Len(), timeMs: batch.entryStarts[len(task.entries)-1].timeMs})
+	batch.EndEntries()
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}
-	if record := h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.iterateChanges); record.Value != nil {
-		batch.setMessage(makeRecordKey(record.ID), record.Value)
+	if record := h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.IterateChanges); record.Value != nil {
+		batch.SetMessage(logstore.MakeRecordKey(record.ID), record.Value)
 	}
-	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), task.applied)
-	if err := h.store.commit(batch, pebble.NoSync); err != nil {
+	batch.SetMessage(logstore.MakeStateKey(task.descriptor.GroupId, logstore.SuffixApplied), task.applied)
+	if err := h.store.Commit(batch, pebble.NoSync); err != nil {
 		return nil, err
 	}
 	task.replica.changeDigests.advance(task.applied.Index, digests...)
@@ -190,7 +187,7 @@ func (a *applier) finishApply(entries []*raftpb.Entry) {
 
 func (a *applier) applyHostCommand(entry *raftpb.Entry) {
 	r := a.replica
-	command, proposalID, err := decodeHostCommand(entry)
+	command, proposalID, err := logstore.DecodeHostCommand(entry)
 	failStoreOnError(err)
 	p := r.requests.takeProposal(entry.GetTerm(), proposalID)
 	outcome := ErrOutcomeUnknown // if the store fails
@@ -228,20 +225,20 @@ func (a *applier) applyHostCommand(entry *raftpb.Entry) {
 }
 
 func (a *applier) newHostCommandBatch() *Batch {
-	return newBatch(a.replica.host.store.database, a.replica.descriptor)
+	return a.replica.host.store.NewBatch(a.replica.descriptor)
 }
 
 // commitHostCommand commits batch atomically with the applied position of entry and, if it is a
 // new one, with the batch's descriptor.
 func (a *applier) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
 	r := a.replica
-	if batch.descriptor != r.descriptor {
-		batch.setMessage(makeStateKey(r.groupID, suffixDescriptor), batch.descriptor)
+	if batch.Descriptor() != r.descriptor {
+		batch.SetMessage(logstore.MakeStateKey(r.groupID, logstore.SuffixDescriptor), batch.Descriptor())
 	}
-	batch.setMessage(makeStateKey(r.groupID, suffixApplied), a.encodeHostCommandPosition(entry))
-	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
+	batch.SetMessage(logstore.MakeStateKey(r.groupID, logstore.SuffixApplied), a.encodeHostCommandPosition(entry))
+	failStoreOnError(r.host.store.Commit(batch, pebble.NoSync))
 	r.changeDigests.advance(entry.GetIndex())
-	r.descriptor = batch.descriptor
+	r.descriptor = batch.Descriptor()
 	r.appliedIndex.Store(entry.GetIndex())
 	a.finishApply([]*raftpb.Entry{entry})
 }
@@ -249,7 +246,7 @@ func (a *applier) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
 // encodeHostCommandPosition returns the applied position after entry, which changes no rows.
 func (a *applier) encodeHostCommandPosition(entry *raftpb.Entry) *pb.LogPosition {
 	r := a.replica
-	position := r.log.encodePosition(entry.GetIndex())
+	position := r.log.EncodePosition(entry.GetIndex())
 	position.ChangeDigest = r.changeDigests.getLatest().Value
 	return position
 }

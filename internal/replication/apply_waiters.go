@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -50,20 +51,20 @@ func (h *Host) waitUntilApplied(ctx context.Context, groupID uint64, position *p
 func (a *applier) commitAwaitedEntries() {
 	r := a.replica
 	for _, waiter := range a.applyWaiters {
-		position := decodePosition(waiter.position)
-		if !r.may(canVote) || r.role != raft.StateFollower || position.index <= r.hardState.commit || position.term != r.hardState.term {
+		position := logstore.DecodePosition(waiter.position)
+		if !r.may(canVote) || r.role != raft.StateFollower || position.Index <= r.hardState.Commit || position.Term != r.hardState.Term {
 			continue
 		}
-		if r.log.contains(position) && r.log.getHistoryDigest(position.index) == waiter.position.HistoryDigest {
+		if r.log.Contains(position) && r.log.HistoryDigest(position.Index) == waiter.position.HistoryDigest {
 			r.history.isCommitTermUnknown = true
-			r.stepLocalHeartbeat(r.leaderID, position.index, []byte(localHeartbeatContext)...)
+			r.stepLocalHeartbeat(r.leaderID, position.Index, []byte(localHeartbeatContext)...)
 		}
 	}
 }
 
 func (a *applier) completeApplyWaiters() {
 	a.applyWaiters = slices.DeleteFunc(a.applyWaiters, func(waiter *applyWaiter) bool {
-		if waiter.position.Index > a.replica.applied.index {
+		if waiter.position.Index > a.replica.applied.Index {
 			return false
 		}
 		close(waiter.applied)

@@ -92,7 +92,7 @@ func (g *groupLoader) surveyMembers(ctx context.Context, spec BootstrapSpec) (de
 
 func (g *groupLoader) handleBootstrapRequest(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
 	h := g.host
-	if err := h.checkSender(request.Sender); err != nil {
+	if err := h.config.checkSender(request.Sender); err != nil {
 		return nil, err
 	}
 	return callOnLoop(h, func() (*pb.BootstrapResponse, error) {
@@ -111,11 +111,11 @@ func (g *groupLoader) createFirstGroup(descriptor *Descriptor, writeInitialRows 
 	if g.hasHeldGroup() {
 		return nil
 	}
-	batch := newBatch(g.host.store.database, descriptor)
-	batch.index = initialIndex
+	batch := g.host.store.NewBatch(descriptor)
+	batch.BeginEntry(initialIndex, 0, false)
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
-			batch.closeIterators()
+			batch.CloseIterators()
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}
@@ -126,10 +126,10 @@ func (g *groupLoader) createFirstGroup(descriptor *Descriptor, writeInitialRows 
 // startCreatedGroup commits batch with the initial state of its descriptor's group, whose first replica is local and leads.
 func (g *groupLoader) startCreatedGroup(batch *Batch, changeDigest uint64) *replica {
 	h := g.host
-	descriptor := batch.descriptor
+	descriptor := batch.Descriptor()
 	leaderID := descriptor.Replicas[0].ReplicaId
 	r := g.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest, ChangeDigest: changeDigest})
-	failStoreOnError(h.store.commit(batch, pebble.Sync))
+	failStoreOnError(h.store.Commit(batch, pebble.Sync))
 	h.config.Observer.ObserveCreation(descriptor, initialIndex)
 	r.startNewGroup(leaderID, true)
 	return r

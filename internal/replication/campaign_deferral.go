@@ -1,8 +1,7 @@
 package replication
 
 import (
-	"cmp"
-
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -13,25 +12,15 @@ import (
 // therefore leaves that voter time to campaign first. This is a preference; no safety rule depends on it.
 type longerLog struct {
 	nodeID uint32
-	last   logPosition
+	last   logstore.Position
 	// remainingTicks counts down the deferral, because the voter may be unable to win.
 	remainingTicks int
 }
 
-func (l *raftLog) lastPosition() logPosition {
-	return logPosition{l.lastIndex(), l.findTerm(l.lastIndex())}
-}
-
-func (p logPosition) isAheadOf(other logPosition) bool { return p.compare(other) > 0 }
-
-func (p logPosition) compare(other logPosition) int {
-	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
-}
-
 func (c *campaigner) recordLongerLog(response *pb.Message) {
 	r := c.replica
-	last := logPosition{response.Index, response.LogTerm}
-	if last.isAheadOf(r.log.lastPosition()) && !c.longerLog.last.isAheadOf(last) {
+	last := logstore.Position{Index: response.Index, Term: response.LogTerm}
+	if last.IsAheadOf(r.log.LastPosition()) && !c.longerLog.last.IsAheadOf(last) {
 		c.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
 	}
 }
@@ -40,7 +29,7 @@ func (c *campaigner) recordLongerLog(response *pb.Message) {
 func (c *campaigner) deferCampaign() bool {
 	r := c.replica
 	longer := &c.longerLog
-	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.peerTable.isPeerSilent(longer.nodeID) || !longer.last.isAheadOf(r.log.lastPosition()) {
+	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.peerTable.isPeerSilent(longer.nodeID) || !longer.last.IsAheadOf(r.log.LastPosition()) {
 		return false
 	}
 	longer.remainingTicks--

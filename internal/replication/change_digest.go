@@ -18,14 +18,6 @@ const (
 	maxRetainedChangeDigests = 1024
 )
 
-// ChangeDigest is a hash chain over the changes that StateMachine.Apply has made in the entries up to Index.
-//
-// Replicas whose rows differ can compute different changes from one entry, and later entries can make their rows
-// equal again. Their change digests differ from then on. It is stored with the applied position, so snapshots carry it,
-// and the children of a split continue it. In a group that a release before 0.5.0 has created, Value is zero until
-// the first marker.
-type ChangeDigest struct{ Index, Value uint64 }
-
 // changeDigestHistory holds the recent change digests of a replica. It is safe for concurrent use.
 type changeDigestHistory struct {
 	mutex sync.Mutex
@@ -75,7 +67,7 @@ func extendChangeDigest(previous uint64, batch *Batch, observer ChangeObserver) 
 		return 0
 	}
 	var sum uint64
-	for change := range batch.iterateEntryChanges {
+	for change := range batch.IterateEntryChanges {
 		if !observer.IsOmitted(change.Key) {
 			sum += hashWords(uint64(change.Kind), xxhash.Sum64(change.Key), xxhash.Sum64(change.Value))
 		}

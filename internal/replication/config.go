@@ -2,14 +2,19 @@ package replication
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -95,3 +100,48 @@ const (
 	// sweepIntervalTicks separate the scans of all replicas for changes of their desired voters.
 	sweepIntervalTicks = 10
 )
+
+func (c *Config) makeDatabaseConfig() pebblestore.Config {
+	return pebblestore.Config{FS: c.FS, Directory: c.Directory, Logger: c.Logger, CacheBytes: c.CacheBytes, MemTableBytes: c.MemTableBytes}
+}
+
+func (c *Config) makeStoreConfig() logstore.Config {
+	return logstore.Config{Config: c.makeDatabaseConfig(), Name: c.Name, NodeID: c.Transport.NodeID(), Owner: c.Owner, UsesCells: c.UsesCells}
+}
+
+// MakeDatabaseOptions returns the Pebble options of a host's store, for a program that opens it offline.
+func MakeDatabaseOptions(config Config) *pebble.Options {
+	config.applyDefaults()
+	return pebblestore.MakeOptions(config.makeDatabaseConfig())
+}
+
+// checkSender returns an error unless sender speaks this protocol and belongs to this cluster.
+func (c *Config) checkSender(sender *pb.Sender) error {
+	if version := sender.GetProtocolVersion(); version != protocolVersion {
+		return fmt.Errorf("replication protocol version %d, expected %d", version, protocolVersion)
+	}
+	return c.checkClusterID("sender", sender.ClusterId)
+}
+
+func (c *Config) checkClusterID(subject string, clusterID uint64) error {
+	if expected := c.Owner.ClusterID; clusterID != expected {
+		return fmt.Errorf("the %s belongs to cluster %016x, expected %016x", subject, clusterID, expected)
+	}
+	return nil
+}
+
+// listDataSpans returns, in key order, the spans of the group-local rows and rows of descriptor.
+func (c *Config) listDataSpans(descriptor *Descriptor) []Span {
+	localRows := logstore.MakeGroupSpan(logstore.PrefixLocalRow, descriptor.GroupId)
+	return append([]Span{localRows}, c.Application.RowSpans(descriptor.StartKey, descriptor.EndKey)...)
+}
+
+// scanDataRows visits the group-local rows and the rows of view in key order.
+func (c *Config) scanDataRows(view *View, visit func(key, value []byte) error) error {
+	for _, span := range c.listDataSpans(view.Descriptor()) {
+		if err := view.Scan(span, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -200,9 +201,9 @@ func (m *comparer) startChecksum(request *pb.ChecksumRequest) {
 	if h.checks.runningChecksumCount >= maxRunningChecksums {
 		return
 	}
-	view, err := h.openView(r.descriptor)
+	view, err := h.store.OpenView(r.descriptor)
 	failStoreOnError(err)
-	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.index, descriptor: r.descriptor}
+	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.Index, descriptor: r.descriptor}
 	m.checksum = checksum
 	h.checks.runningChecksumCount++
 	changeDigest := r.changeDigests.getLatest().Value
@@ -256,7 +257,7 @@ func (m *comparer) applyComparison(checksum *localChecksum) {
 func (s *checkScheduler) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 	h := s.host
 	hash := sha256.New()
-	row, err := view.descriptor.MarshalVT()
+	row, err := view.Descriptor().MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -264,8 +265,8 @@ func (s *checkScheduler) computeDigest(view *View, changeDigest uint64) ([]byte,
 		row = binary.BigEndian.AppendUint64(row, changeDigest)
 	}
 	hash.Write(row)
-	err = h.scanDataRows(view, func(key, value []byte) error {
-		row = appendField(appendField(row[:0], key), value)
+	err = h.config.scanDataRows(view, func(key, value []byte) error {
+		row = logstore.AppendField(logstore.AppendField(row[:0], key), value)
 		hash.Write(row)
 		return h.ctx.Err()
 	})
@@ -299,9 +300,9 @@ func (m *comparer) markDiverged() {
 	if r.isDiverged {
 		return
 	}
-	batch := newBatch(r.host.store.database, nil)
-	batch.Set(makeStateKey(r.groupID, suffixDiverged), nil)
-	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
+	batch := r.host.store.NewBatch(nil)
+	batch.Set(logstore.MakeStateKey(r.groupID, logstore.SuffixDiverged), nil)
+	failStoreOnError(r.host.store.Commit(batch, pebble.Sync))
 	r.isDiverged, r.nextRetryTick = true, 0
 	r.host.metrics.divergedReplicas.Inc()
 	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")

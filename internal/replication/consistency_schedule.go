@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -64,10 +65,10 @@ type checkScheduler struct {
 // check other than the one in recordedChecks. It returns the groups that are due, and runs in the event loop.
 func (s *checkScheduler) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
 	h := s.host
-	prefix := []byte{prefixStore, kindComparisonTime}
+	prefix := []byte{logstore.PrefixStore, logstore.KindComparisonTime}
 	comparisonTimes := map[uint64]time.Time{}
-	batch := newBatch(h.store.database, nil)
-	failStoreOnError(scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+	batch := h.store.NewBatch(nil)
+	failStoreOnError(h.store.Scan(logstore.MakePrefixSpan(prefix), func(key, value []byte) error {
 		groupID := binary.BigEndian.Uint64(key[len(prefix):])
 		comparisonTimes[groupID] = time.Unix(0, int64(binary.BigEndian.Uint64(value)))
 		if h.replicaTable.find(groupID) == nil {
@@ -85,12 +86,12 @@ func (s *checkScheduler) updateComparisonTimes(recordedChecks map[uint64]uint64,
 		comparisonTime, isRecorded := comparisonTimes[groupID]
 		if !isRecorded || checkID != recordedChecks[groupID] {
 			recordedChecks[groupID] = checkID
-			batch.Set(makeStoreRowKey(kindComparisonTime, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
+			batch.Set(logstore.MakeStoreRowKey(logstore.KindComparisonTime, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
 		} else if period > 0 && hasPhasePassed(groupID, period, comparisonTime, now) {
 			dueGroupIDs = append(dueGroupIDs, groupID)
 		}
 	}
-	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	failStoreOnError(h.store.Commit(batch, pebble.NoSync))
 	return dueGroupIDs
 }
 

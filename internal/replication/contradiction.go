@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -28,7 +29,7 @@ func (h *Host) HasContradictedReplica() bool { return h.hasContradictedReplica.L
 
 func (r *replica) isContradicted() bool { return r.history.contradiction != "" }
 
-func (r *replica) hasProtectedLog() bool { return r.history.protectedIndex > r.hardState.commit }
+func (r *replica) hasProtectedLog() bool { return r.history.protectedIndex > r.hardState.Commit }
 
 // historyChecker compares a replica's log with those of its peers, and stops the replica if they conflict.
 type historyChecker struct {
@@ -46,7 +47,7 @@ type historyChecker struct {
 
 // getKeptIndex returns the last entry that the replica never discards.
 func (c *historyChecker) getKeptIndex() uint64 {
-	return max(c.replica.hardState.commit, c.protectedIndex)
+	return max(c.replica.hardState.Commit, c.protectedIndex)
 }
 
 func (w *witness) protectLogs() {
@@ -59,33 +60,28 @@ func (w *witness) protectLogs() {
 			}
 		}
 		if rolledBackCount > maskedRollbackCount && !r.hasProtectedLog() {
-			r.history.protectedIndex = r.log.lastIndex()
+			r.history.protectedIndex = r.log.LastIndex()
 		}
 	}
 }
 
-// conflictsWith reports whether no log can hold both positions, because terms never decrease in a log.
-func (p logPosition) conflictsWith(other logPosition) bool {
-	return (p.index <= other.index && p.term > other.term) || (p.index >= other.index && p.term < other.term)
-}
-
 // findConflict returns an error unless a log with the entry at position can hold all the committed
 // entries of r. A proposalID of 0 is unknown.
-func (c *historyChecker) findConflict(nodeID uint32, position logPosition, proposalID uint64) error {
+func (c *historyChecker) findConflict(nodeID uint32, position logstore.Position, proposalID uint64) error {
 	r := c.replica
-	if position.term == 0 {
+	if position.Term == 0 {
 		return nil
 	}
 	keptIndex := c.getKeptIndex()
-	kept := logPosition{keptIndex, r.log.findTerm(keptIndex)}
-	ownTerm := r.log.findTerm(position.index)
-	hasOtherTerm := position.index <= keptIndex && ownTerm != 0 && ownTerm != position.term
+	kept := logstore.Position{Index: keptIndex, Term: r.log.FindTerm(keptIndex)}
+	ownTerm := r.log.FindTerm(position.Index)
+	hasOtherTerm := position.Index <= keptIndex && ownTerm != 0 && ownTerm != position.Term
 	// Restored voters can elect a second leader for a term. Its entries have other proposal IDs.
-	ownProposalID := r.log.findProposalID(position.index)
-	hasOtherProposal := ownTerm == position.term && ownProposalID != 0 && proposalID != 0 && ownProposalID != proposalID
-	if position.conflictsWith(kept) || hasOtherTerm || hasOtherProposal {
+	ownProposalID := r.log.FindProposalID(position.Index)
+	hasOtherProposal := ownTerm == position.Term && ownProposalID != 0 && proposalID != 0 && ownProposalID != proposalID
+	if position.ConflictsWith(kept) || hasOtherTerm || hasOtherProposal {
 		return fmt.Errorf("entry %d of term %d from node %d conflicts with the local log up to entry %d of term %d",
-			position.index, position.term, nodeID, kept.index, kept.term)
+			position.Index, position.Term, nodeID, kept.Index, kept.Term)
 	}
 	return nil
 }
@@ -94,18 +90,18 @@ func (c *historyChecker) findConflict(nodeID uint32, position logPosition, propo
 func (c *historyChecker) checkLeaderMessage(message *pb.Message) bool {
 	r := c.replica
 	nodeID := r.findNodeID(message.FromReplicaId)
-	conflict := c.findConflict(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce)
+	conflict := c.findConflict(nodeID, logstore.Position{Index: message.Index, Term: message.LogTerm}, message.Nonce)
 	for _, entry := range message.Entries {
-		if conflict != nil || entry.Index > r.log.lastIndex() {
+		if conflict != nil || entry.Index > r.log.LastIndex() {
 			break
 		}
-		conflict = c.findConflict(nodeID, logPosition{entry.Index, entry.Term}, identifyEntry(entry.Data))
+		conflict = c.findConflict(nodeID, logstore.Position{Index: entry.Index, Term: entry.Term}, logstore.IdentifyEntry(entry.Data))
 	}
 	if conflict != nil {
 		c.handleLeaderConflict(conflict.Error())
 		return false
 	}
-	if message.Commit >= r.hardState.commit {
+	if message.Commit >= r.hardState.Commit {
 		c.isCommitTermUnknown = false
 	}
 	return true
@@ -131,12 +127,12 @@ func (c *historyChecker) handleLeaderConflict(reason string) {
 // as contradicted otherwise.
 func (c *historyChecker) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
 	positions := append(slices.Clip(offer.TermHistory.GetPositions()), offer.Applied)
-	if conflict := c.replica.log.compareTermHistory(positions, c.getKeptIndex()); conflict != nil {
+	if conflict := c.replica.log.CompareTermHistory(positions, c.getKeptIndex()); conflict != nil {
 		c.markContradicted(fmt.Sprintf("node %d: %v", nodeID, conflict))
 		return false
 	}
 	for _, position := range positions {
-		if conflict := c.findConflict(nodeID, decodePosition(position), 0); conflict != nil {
+		if conflict := c.findConflict(nodeID, logstore.DecodePosition(position), 0); conflict != nil {
 			c.markContradicted(conflict.Error())
 			return false
 		}
@@ -149,31 +145,31 @@ func (c *historyChecker) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOff
 // If the follower has committed other entries, its response confirms no read, but still causes the append that contradicts it.
 func (c *historyChecker) checkFollowerCommit(response *pb.Message) bool {
 	r := c.replica
-	if r.log.hasOtherHistory(response.Commit, response.Nonce) {
+	if r.log.HasOtherHistory(response.Commit, response.Nonce) {
 		response.Context = nil
 	}
-	if response.Commit <= r.log.lastIndex() {
+	if response.Commit <= r.log.LastIndex() {
 		return true
 	}
-	r.send(response.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_COMMIT_MISSING, Term: r.hardState.term, Index: r.log.lastIndex()})
+	r.send(response.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_COMMIT_MISSING, Term: r.hardState.Term, Index: r.log.LastIndex()})
 	return false
 }
 
 func (c *historyChecker) handleMissingCommit(message *pb.Message) {
 	r := c.replica
-	if message.Term != r.hardState.term {
+	if message.Term != r.hardState.Term {
 		return // a response that waited for a log write carried the commit index of a later term
 	}
 	c.handleLeaderConflict(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
-		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.commit))
+		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.Commit))
 }
 
 // markContradicted stops the replica durably. reason is for the operator.
 func (c *historyChecker) markContradicted(reason string) {
 	r := c.replica
-	batch := newBatch(r.host.store.database, nil)
-	batch.Set(makeStateKey(r.groupID, suffixContradiction), []byte(reason))
-	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
+	batch := r.host.store.NewBatch(nil)
+	batch.Set(logstore.MakeStateKey(r.groupID, logstore.SuffixContradiction), []byte(reason))
+	failStoreOnError(r.host.store.Commit(batch, pebble.Sync))
 	c.stopAsContradicted(reason)
 }
 
@@ -194,11 +190,11 @@ func (c *historyChecker) stopAsContradicted(reason string) {
 func (c *historyChecker) describeAcknowledgedEntry(heartbeat *pb.Message, index uint64) {
 	r := c.replica
 	heartbeat.ReplicatedIndex = r.replicatedIndex
-	if heartbeat.LogTerm = r.log.findTerm(index); heartbeat.LogTerm == 0 {
+	if heartbeat.LogTerm = r.log.FindTerm(index); heartbeat.LogTerm == 0 {
 		heartbeat.Commit = 0 // the recipient cannot verify it, and needs a snapshot anyway
 	} else {
 		heartbeat.Index = index
-		heartbeat.Nonce = r.log.findProposalID(index)
+		heartbeat.Nonce = r.log.FindProposalID(index)
 	}
 }
 
@@ -207,7 +203,7 @@ func (c *historyChecker) describeAcknowledgedEntry(heartbeat *pb.Message, index 
 // was rolled back to a suffix of an older term.
 func (c *historyChecker) detectRegressedLog(heartbeat *pb.Message) {
 	r := c.replica
-	if heartbeat.Index > r.hardState.commit && !r.log.contains(logPosition{heartbeat.Index, heartbeat.LogTerm}) {
+	if heartbeat.Index > r.hardState.Commit && !r.log.Contains(logstore.Position{Index: heartbeat.Index, Term: heartbeat.LogTerm}) {
 		heartbeat.Commit = 0
 		r.send(heartbeat.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_LOG_REGRESSED, Term: heartbeat.Term})
 	}
@@ -217,7 +213,7 @@ func (c *historyChecker) detectRegressedLog(heartbeat *pb.Message) {
 // but the next leader starts without that knowledge and refills the log.
 func (c *historyChecker) handleRegressedLog(message *pb.Message) {
 	r := c.replica
-	if r.leader == nil || message.Term != r.hardState.term {
+	if r.leader == nil || message.Term != r.hardState.Term {
 		return
 	}
 	if follower := r.leader.getFollower(message.FromReplicaId); !follower.isRegressed {

@@ -136,7 +136,7 @@ func (r *checkedRead) compareAtIndexOfPeer(ctx context.Context, excludedIDs []ui
 		if err != nil {
 			return 0, err
 		}
-		applied, err := view.loadAppliedPosition()
+		applied, err := view.LoadAppliedPosition()
 		if err == nil && response == nil {
 			if response, nodeID, err = r.askPeers(ctx, view.Descriptor(), r.buildRequest(applied), excludedIDs); err == nil {
 				err = r.host.waitUntilApplied(ctx, r.groupID, response.Applied)
@@ -215,7 +215,7 @@ func (h *Host) readWithPosition(groupID, minIndex uint64) (*View, *pb.LogPositio
 	if err != nil {
 		return nil, nil, err
 	}
-	applied, err := view.loadAppliedPosition()
+	applied, err := view.LoadAppliedPosition()
 	if minIndex = max(minIndex, status.AppliedIndex); err == nil && applied.Index < minIndex {
 		err = fmt.Errorf("group %d has rows of index %d, expected at least %d", groupID, applied.Index, minIndex)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -120,14 +121,14 @@ func (w *logWriter) computeSyncDelay(roundInterval time.Duration) time.Duration 
 // the next tick. That is so on a follower without quorum reads and cross-checks.
 func (a *applier) canDeferApply() bool {
 	r := a.replica
-	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
+	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.LastIndex() > r.hardState.Commit
 	if !isBusyFollower || len(r.requests.proposals) > 0 || len(a.applyWaiters) > 0 || a.lastApplyTick != r.host.tickCount || r.host.tickCount < r.quorumReads.readingEndTick {
 		return false
 	}
 	byteCount := 0
 	for _, entry := range a.committedEntries {
 		byteCount += len(entry.Data)
-		if !hasApplicationCommands(entry) || byteCount >= maxDeferredApplyBytes {
+		if !logstore.HasApplicationCommands(entry) || byteCount >= maxDeferredApplyBytes {
 			return false
 		}
 	}

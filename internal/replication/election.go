@@ -8,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -22,7 +23,7 @@ type campaigner struct {
 	lastLeaderTerm uint64
 	// reportedPositions holds, by replica ID, the log positions of followers that suspect the leader.
 	// They are valid until reportEndTick.
-	reportedPositions map[uint64]logPosition
+	reportedPositions map[uint64]logstore.Position
 	reportEndTick     uint64
 	// campaignTicks counts down to the next campaign while there is no leader.
 	campaignTicks int
@@ -143,7 +144,7 @@ func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 	case r.leader != nil:
 		r.resynchronizeFollower(request.FromReplicaId)
 		return
-	case request.Term <= r.hardState.term:
+	case request.Term <= r.hardState.Term:
 		return
 	case r.leaderID == 0:
 	case request.FromReplicaId == r.leaderID:
@@ -157,7 +158,7 @@ func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 		c.suspectLeader()
 		return
 	}
-	willRefuse := r.log.lastPosition().isAheadOf(logPosition{request.Index, request.LogTerm})
+	willRefuse := r.log.LastPosition().IsAheadOf(logstore.Position{Index: request.Index, Term: request.LogTerm})
 	hasWonPreVote := raftpb.MessageType(request.RaftType) == raftpb.MsgVote
 	switch {
 	case c.isCampaignUrgent && (hasWonPreVote || !willRefuse):

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -72,9 +73,9 @@ func (s *envelopeSender) addToOutbox(p *peer, message *pb.Message) {
 }
 
 func estimateMessageSize(message *pb.Message) int {
-	size := entryOverheadBytes
+	size := logstore.EntryOverheadBytes
 	for _, entry := range message.Entries {
-		size += entryOverheadBytes + len(entry.Data)
+		size += logstore.EntryOverheadBytes + len(entry.Data)
 	}
 	return size
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tristore/tristore/internal/pebblestore"
+	"github.com/tristore/tristore/internal/replication/logstore"
 )
 
 // ErrOutcomeUnknown is the only error of a proposal that may have been, or may still be, applied.
@@ -13,7 +14,7 @@ var ErrOutcomeUnknown = errors.New("proposal outcome unknown")
 
 var (
 	// ErrGroupNotFound reports that this store has no replica of the group.
-	ErrGroupNotFound = errors.New("no local replica of the group")
+	ErrGroupNotFound = logstore.ErrGroupNotFound
 	// ErrOverloaded reports that the group's queue of proposals or reads is full.
 	ErrOverloaded = errors.New("group is overloaded")
 	// ErrDescriptorChanged reports that the group was split or reconfigured after a request was made.
@@ -22,7 +23,9 @@ var (
 	// starts empty, with a new identity.
 	ErrCorrupt = pebblestore.ErrCorrupt
 	// ErrClosed reports that the host was closed or that its store has failed.
-	ErrClosed = errors.New("replication host is closed")
+	ErrClosed = logstore.ErrClosed
+	// ErrForeignStore reports that a store belongs to another cluster, node or application.
+	ErrForeignStore = logstore.ErrForeignStore
 )
 
 // NotLeaderError reports that the local replica does not lead the group.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -87,11 +88,11 @@ func (w *witness) startRun() error {
 	e.earlierRuns = map[uint64]*pb.SyncCounter{}
 	e.comparisons = map[uint64]counterComparison{}
 	e.witnessState = newWitnessState()
-	err := h.store.readMessage([]byte{prefixStore, kindEvidenceState}, e.state)
+	err := h.store.ReadMessage([]byte{logstore.PrefixStore, logstore.KindEvidenceState}, e.state)
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	if err := errors.Join(w.loadCounters(kindOwnCounter, e.earlierRuns), w.loadCounters(kindPeerCounter, e.peerCounters)); err != nil {
+	if err := errors.Join(w.loadCounters(logstore.KindOwnCounter, e.earlierRuns), w.loadCounters(logstore.KindPeerCounter, e.peerCounters)); err != nil {
 		return err
 	}
 	e.runNumber = uint64(len(e.earlierRuns)) + 1
@@ -100,7 +101,7 @@ func (w *witness) startRun() error {
 	isNewStore := e.runNumber == 1 && !h.groups.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
 	h.pins.pinSets = newWitnessPins(e.state.PinnedWitnesses)
-	return w.commitWithCounter(newBatch(h.store.database, nil))
+	return w.commitWithCounter(h.store.NewBatch(nil))
 }
 
 func (g *groupLoader) hasAnyReplicaState() bool {
@@ -109,8 +110,8 @@ func (g *groupLoader) hasAnyReplicaState() bool {
 }
 
 func (w *witness) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
-	prefix := []byte{prefixStore, kind}
-	return scanSpan(w.host.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+	prefix := []byte{logstore.PrefixStore, kind}
+	return w.host.store.Scan(logstore.MakePrefixSpan(prefix), func(key, value []byte) error {
 		counter := &pb.SyncCounter{}
 		counters[binary.BigEndian.Uint64(key[len(prefix):])] = counter
 		return counter.UnmarshalVT(value)
@@ -121,7 +122,7 @@ func (w *witness) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) e
 func (w *witness) makeSyncCounter() *pb.SyncCounter {
 	h := w.host
 	return &pb.SyncCounter{
-		StoreId: h.store.id, RunNumber: w.evidence.runNumber, RunId: h.identity.RunId, SyncCount: w.evidence.syncCount.Load(),
+		StoreId: h.store.ID(), RunNumber: w.evidence.runNumber, RunId: h.identity.RunId, SyncCount: w.evidence.syncCount.Load(),
 		AbandonmentRunId: w.evidence.initialAbandonmentRunID,
 	}
 }
@@ -130,8 +131,8 @@ func (w *witness) makeSyncCounter() *pb.SyncCounter {
 func (w *witness) commitWithCounter(batch *Batch) error {
 	counter := w.makeSyncCounter()
 	counter.SyncCount++
-	batch.setMessage(makeStoreRowKey(kindOwnCounter, counter.RunNumber), counter)
-	if err := w.host.store.commit(batch, pebble.Sync); err != nil {
+	batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindOwnCounter, counter.RunNumber), counter)
+	if err := w.host.store.Commit(batch, pebble.Sync); err != nil {
 		return err
 	}
 	w.evidence.syncCount.Store(counter.SyncCount)
@@ -142,7 +143,7 @@ func (w *witness) commitWithCounter(batch *Batch) error {
 func (w *witness) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
 	h := w.host
 	e := &w.evidence
-	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId || slices.Contains(e.state.AbandonedRunIds, witnessed.RunId) {
+	if witnessed.GetStoreId() != h.store.ID() || witnessed.RunId == h.identity.RunId || slices.Contains(e.state.AbandonedRunIds, witnessed.RunId) {
 		return counterAgrees
 	}
 	own := e.earlierRuns[witnessed.RunNumber]
@@ -157,7 +158,7 @@ func (w *witness) compareCounter(witnessed *pb.SyncCounter, witnessName string) 
 		e.state.IsRolledBackAfterAbandonment = true
 		e.needsSync = true
 	}
-	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
+	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.ID())
 	// This run, at the latest, started from the restored copy.
 	restoredRunNumber := min(witnessed.RunNumber, e.runNumber)
 	if isKnownRun {

@@ -1,10 +1,14 @@
 package replication
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/replication/logstore"
+)
 
 // DamageTermArchive makes the next read of the group's term archive fail.
 func (h *Host) DamageTermArchive(groupID uint64) error {
-	return h.store.database.Set(makeStateKey(groupID, suffixTermArchive), []byte{0xff}, pebble.NoSync)
+	return h.store.Database().Set(logstore.MakeStateKey(groupID, logstore.SuffixTermArchive), []byte{0xff}, pebble.NoSync)
 }
 
 // ProveStore stands for evidence that proves the store, rightly or wrongly. Unlike an attestation, it confirms no replica.

@@ -3,9 +3,9 @@ package replication
 import (
 	"time"
 
-	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // activeGroupTicks after its last entry or read, a group no longer fails over early.
@@ -139,9 +139,9 @@ func (c *campaigner) isActive() bool { return c.replica.host.tickCount < c.activ
 
 func (c *campaigner) reportPosition() {
 	r := c.replica
-	last := r.log.lastPosition()
+	last := r.log.LastPosition()
 	for _, member := range r.descriptor.Replicas {
-		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE, Index: last.index, LogTerm: last.term})
+		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE, Index: last.Index, LogTerm: last.Term})
 	}
 }
 
@@ -151,10 +151,10 @@ func (c *campaigner) recordReportedPosition(probe *pb.Message) {
 		return
 	}
 	if r.host.tickCount >= c.reportEndTick {
-		c.reportedPositions = map[uint64]logPosition{}
+		c.reportedPositions = map[uint64]logstore.Position{}
 	}
 	c.reportEndTick = r.host.tickCount + retryTicks
-	c.reportedPositions[probe.FromReplicaId] = logPosition{probe.Index, probe.LogTerm}
+	c.reportedPositions[probe.FromReplicaId] = logstore.Position{Index: probe.Index, Term: probe.LogTerm}
 }
 
 // compareReportedPosition returns 1 if replicaID has reported a longer log than this one, -1 if a
@@ -165,7 +165,7 @@ func (c *campaigner) compareReportedPosition(replicaID uint64) int {
 	if !found || r.host.tickCount >= c.reportEndTick {
 		return 0
 	}
-	return reported.compare(r.log.lastPosition())
+	return reported.Compare(r.log.LastPosition())
 }
 
 // failOver abandons a leader whose store is unresponsive.

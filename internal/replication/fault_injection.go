@@ -5,7 +5,7 @@ import "github.com/cockroachdb/pebble/v2"
 // InjectRowLoss deletes the rows in span from this store alone, without a log entry. It is for tests of
 // a replica whose rows are silently wrong; no RPC reaches it.
 func (h *Host) InjectRowLoss(span Span) error {
-	batch := newBatch(h.store.database, nil)
+	batch := h.store.NewBatch(nil)
 	batch.DeleteSpan(span)
-	return h.store.commit(batch, pebble.Sync)
+	return h.store.Commit(batch, pebble.Sync)
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -92,9 +93,9 @@ func (m *comparer) markCompared() {
 	if !m.needsComparison {
 		return
 	}
-	batch := newBatch(r.host.store.database, nil)
-	batch.Set(makeStateKey(r.groupID, suffixCompared), nil)
-	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
+	batch := r.host.store.NewBatch(nil)
+	batch.Set(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared), nil)
+	failStoreOnError(r.host.store.Commit(batch, pebble.NoSync))
 	m.needsComparison = false
 	r.publishStatus()
 }

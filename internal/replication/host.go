@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -44,8 +46,7 @@ type Host struct {
 	config   Config
 	nodeID   uint32
 	identity *pb.Sender
-	store    *store
-	skips    *skipBudget
+	store    *logstore.Store
 	methods  methods
 	metrics  *metrics
 
@@ -53,10 +54,8 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// databaseUsers counts the views and other uses of the database by the application.
-	databaseUsers usageCounter
-	stopped       chan struct{}
-	closeError    error
+	stopped    chan struct{}
+	closeError error
 
 	inbox                  inbox
 	replicaTable           replicaTable
@@ -86,22 +85,20 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	config.applyDefaults()
 	h := &Host{
-		config:        config,
-		nodeID:        config.Transport.NodeID(),
-		methods:       newMethods(config.Name, config.FirstMethod, config.Callers),
-		skips:         newSkipBudget(),
-		databaseUsers: usageCounter{drained: make(chan struct{})},
-		stopped:       make(chan struct{}),
-		inbox:         inbox{wakeup: make(chan struct{}, 1)},
-		replicaTable:  replicaTable{byGroupID: map[uint64]*replica{}},
-		loopState:     newLoopState(),
+		config:       config,
+		nodeID:       config.Transport.NodeID(),
+		methods:      newMethods(config.Name, config.FirstMethod, config.Callers),
+		stopped:      make(chan struct{}),
+		inbox:        inbox{wakeup: make(chan struct{}, 1)},
+		replicaTable: replicaTable{byGroupID: map[uint64]*replica{}},
+		loopState:    newLoopState(),
 	}
 	h.connectComponents()
 	var err error
-	if h.store, err = openStore(&h.config); err != nil {
+	if h.store, err = logstore.Open(config.makeStoreConfig()); err != nil {
 		return nil, err
 	}
-	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
+	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.ID(), RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
 	if err = h.groups.loadReplicas(); err == nil {
 		err = h.witness.startRun()
 	}
@@ -125,7 +122,7 @@ func Open(config Config) (*Host, error) {
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.goroutines.Go(func() {
-		if err := h.skips.runFlushes(h.ctx, h.store.database); err != nil {
+		if err := h.store.RunFlushes(h.ctx); err != nil {
 			h.store.Fail(err)
 		}
 	})
@@ -186,7 +183,6 @@ func (h *Host) shutDown() {
 		queue.close()
 	}
 	h.goroutines.Wait()
-	h.databaseUsers.drain()
 	h.closeError = h.store.Close()
 	h.metrics.unregister()
 	close(h.stopped)
@@ -207,7 +203,7 @@ func (h *Host) Failed() <-chan struct{} { return h.store.Failed() }
 func (h *Host) Err() error { return h.store.Err() }
 
 // StoreID returns the random identity that the store received when it was created.
-func (h *Host) StoreID() uint64 { return h.store.id }
+func (h *Host) StoreID() uint64 { return h.store.ID() }
 
 // IsSpaceLow reports that only the reserve of the store's drive is free. The application must then
 // refuse writes that add data, and continue to accept deletes and fences.
@@ -218,13 +214,13 @@ func (h *Host) GetSpace() *pebblestore.Space { return h.store.GetSpace() }
 
 // EstimateDiskUsage returns the approximate size of the flushed rows of descriptor.
 func (h *Host) EstimateDiskUsage(descriptor *Descriptor) (uint64, error) {
-	if !h.databaseUsers.acquire() {
+	if !h.store.Acquire() {
 		return 0, ErrClosed
 	}
-	defer h.databaseUsers.release()
+	defer h.store.Release()
 	var totalBytes uint64
 	for _, span := range h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey) {
-		byteCount, err := h.store.database.EstimateDiskUsage(span.Start, span.End)
+		byteCount, err := h.store.Database().EstimateDiskUsage(span.Start, span.End)
 		if err != nil {
 			return 0, fmt.Errorf("estimate the size of group %d: %w", descriptor.GroupId, err)
 		}
@@ -254,32 +250,5 @@ func callOnLoop[T any](h *Host, task func() (T, error)) (T, error) {
 	}
 }
 
-// usageCounter lets Close wait for the users of the database, at one atomic operation per use.
-type usageCounter struct {
-	// count has drainingFlag added once drain was called.
-	count     atomic.Int64
-	drained   chan struct{}
-	closeOnce sync.Once
-}
-
-const drainingFlag = 1 << 40
-
-func (c *usageCounter) acquire() bool {
-	if c.count.Add(1) >= drainingFlag {
-		c.release()
-		return false
-	}
-	return true
-}
-
-func (c *usageCounter) release() {
-	if c.count.Add(-1) == drainingFlag {
-		c.closeOnce.Do(func() { close(c.drained) })
-	}
-}
-
-func (c *usageCounter) drain() {
-	if c.count.Add(drainingFlag) != drainingFlag {
-		<-c.drained
-	}
-}
+// newRandomID returns a nonzero ID that no other process, earlier or later, is expected to draw.
+func newRandomID() uint64 { return max(rand.Uint64(), 1) }

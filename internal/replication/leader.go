@@ -92,7 +92,7 @@ func (l *leaderState) tickLeader() bool {
 // updateFollowerProgress copies Raft's progress, and schedules the snapshots that it requires.
 func (l *leaderState) updateFollowerProgress() {
 	r := l.replica
-	lastIndex := r.log.lastIndex()
+	lastIndex := r.log.LastIndex()
 	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID == r.id {
@@ -107,7 +107,7 @@ func (l *leaderState) updateFollowerProgress() {
 			return
 		}
 		l.liveMatchIndex = min(l.liveMatchIndex, progress.Match)
-		if progress.Next <= r.log.truncated.index {
+		if progress.Next <= r.log.Truncated.Index {
 			r.snapshots.scheduleSnapshot(member)
 		}
 	})
@@ -115,7 +115,7 @@ func (l *leaderState) updateFollowerProgress() {
 
 func (l *leaderState) contactLaggingFollowers() (hasLaggingFollower bool) {
 	r := l.replica
-	lastIndex, commitIndex := r.log.lastIndex(), r.hardState.commit
+	lastIndex, commitIndex := r.log.LastIndex(), r.hardState.Commit
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId == r.id || !r.host.peerTable.isMemberLive(member) {
 			continue
@@ -133,7 +133,7 @@ func (l *leaderState) contactLaggingFollowers() (hasLaggingFollower bool) {
 // isNearLogEnd reports whether one round trip can bring a follower from index to the end of the
 // log. Under continuous load, a follower in a distant site never comes closer.
 func (l *leaderState) isNearLogEnd(index uint64) bool {
-	return index >= l.replica.log.findSuffixStart(maxInflightBytes)
+	return index >= l.replica.log.FindSuffixStart(maxInflightBytes)
 }
 
 // sendHeartbeat contacts one follower. Raft resumes replication when the response arrives.
@@ -142,7 +142,7 @@ func (l *leaderState) sendHeartbeat(replicaID uint64) {
 	follower := l.getFollower(replicaID)
 	follower.mayGetEmptyAppend = true
 	heartbeat := &pb.Message{
-		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.term, Commit: min(follower.matchIndex, r.hardState.commit),
+		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.Term, Commit: min(follower.matchIndex, r.hardState.Commit),
 	}
 	r.history.describeAcknowledgedEntry(heartbeat, follower.matchIndex)
 	r.send(replicaID, heartbeat)
@@ -250,7 +250,7 @@ func (l *leaderState) findSuccessorOnNode(nodeID uint32) *pb.Replica {
 	r := l.replica
 	for _, member := range r.descriptor.Replicas {
 		if member.NodeId == nodeID && l.isEligibleSuccessor(member) && !r.snapshots.isSnapshotPending(member.ReplicaId) &&
-			l.isNearLogEnd(max(l.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
+			l.isNearLogEnd(max(l.getFollower(member.ReplicaId).matchIndex, r.log.Truncated.Index)) {
 			return member
 		}
 	}

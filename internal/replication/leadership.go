@@ -47,21 +47,21 @@ func (h *Host) GetLeadership(groupID uint64) *Leadership {
 // extendLeadership publishes the Leadership after entries, which the replica has just applied.
 func (a *applier) extendLeadership(entries []*raftpb.Entry) {
 	r := a.replica
-	if r.leader == nil || r.applied.term != r.hardState.term {
+	if r.leader == nil || r.applied.Term != r.hardState.Term {
 		return
 	}
 	leadership := &r.leader.leadership
 	if leadership.ID == 0 {
-		first := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() == r.applied.term })
+		first := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() == r.applied.Term })
 		index := entries[first].GetIndex()
 		leadership.ID, leadership.FirstGeneration = newRandomID(), r.descriptor.Generation
-		leadership.Term = TermStart{GroupID: r.groupID, Index: index, FirstDigest: r.log.getHistoryDigest(index)}
+		leadership.Term = TermStart{GroupID: r.groupID, Index: index, FirstDigest: r.log.HistoryDigest(index)}
 		leadership.PrecedingTerms = a.listTermStarts(index - 1)
 	}
-	if second := leadership.Term.Index + 1; leadership.LastIndex < second && second <= r.applied.index {
-		leadership.Term.SecondDigest = r.log.getHistoryDigest(second)
+	if second := leadership.Term.Index + 1; leadership.LastIndex < second && second <= r.applied.Index {
+		leadership.Term.SecondDigest = r.log.HistoryDigest(second)
 	}
-	leadership.LastIndex, leadership.Descriptor = r.applied.index, r.descriptor
+	leadership.LastIndex, leadership.Descriptor = r.applied.Index, r.descriptor
 	r.leadership.Store(new(*leadership))
 }
 
@@ -69,7 +69,7 @@ func (a *applier) extendLeadership(entries []*raftpb.Entry) {
 // which is committed and in the log. It stops where the term history is incomplete.
 func (a *applier) listTermStarts(lastIndex uint64) (terms []TermStart) {
 	r := a.replica
-	positions, term := r.log.extendTermHistory(lastIndex).GetPositions(), r.log.findTerm(lastIndex)
+	positions, term := r.log.ExtendTermHistory(lastIndex).GetPositions(), r.log.FindTerm(lastIndex)
 	for offset := len(positions) - 1; offset > 0 && len(terms) < precedingTermCount; offset-- {
 		previous, first := positions[offset-1], positions[offset]
 		if first.Term != term || previous.Term == term || previous.Index+1 != first.Index {

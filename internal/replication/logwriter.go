@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -28,7 +29,7 @@ type logWrite struct {
 	written chan<- struct{}
 	replica *replica
 	// hardState is written, and synced, unless its term is 0.
-	hardState hardState
+	hardState logstore.HardState
 	entries   []*raftpb.Entry
 	// The entries in (deleteAfter, deleteThrough] are deleted.
 	deleteAfter, deleteThrough uint64
@@ -40,7 +41,7 @@ type logWrite struct {
 	responses []*raftpb.Message
 }
 
-func (w logWrite) needsSync() bool { return w.hardState.term != 0 }
+func (w logWrite) needsSync() bool { return w.hardState.Term != 0 }
 
 func (r *replica) submitWrite(write logWrite) {
 	write.replica = r
@@ -74,7 +75,7 @@ func (w *logWriter) runLogWriter() {
 
 func (w *logWriter) commitLogWrites(writes []logWrite) error {
 	h := w.host
-	batch := newBatch(h.store.database, nil)
+	batch := h.store.NewBatch(nil)
 	needsEvidenceSync := false
 	for i := range writes {
 		if evidence := writes[i].evidence; evidence != nil {
@@ -86,26 +87,26 @@ func (w *logWriter) commitLogWrites(writes []logWrite) error {
 		}
 		write, groupID := &writes[i], writes[i].replica.groupID
 		for _, entry := range write.entries {
-			batch.setMessage(makeLogKey(groupID, entry.GetIndex()), encodeEntry(entry))
+			batch.SetMessage(logstore.MakeLogKey(groupID, entry.GetIndex()), logstore.EncodeEntry(entry))
 		}
 		for index := write.deleteAfter + 1; index <= write.deleteThrough; index++ {
-			batch.Delete(makeLogKey(groupID, index))
+			batch.Delete(logstore.MakeLogKey(groupID, index))
 		}
 		if write.truncated != nil {
-			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated)
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixTruncated), write.truncated)
 		}
 		if write.termHistory != nil {
-			batch.setMessage(makeStateKey(groupID, suffixTermHistory), write.termHistory)
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixTermHistory), write.termHistory)
 		}
 		if write.needsSync() {
-			batch.setMessage(makeStateKey(groupID, suffixHardState), write.hardState.encode())
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixHardState), write.hardState.Encode())
 		}
 	}
 	if !slices.ContainsFunc(writes, logWrite.needsSync) {
 		if needsEvidenceSync {
 			return h.witness.commitWithCounter(batch)
 		}
-		return h.store.commit(batch, pebble.NoSync)
+		return h.store.Commit(batch, pebble.NoSync)
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
 	startTime := time.Now()
@@ -142,35 +143,35 @@ func (w *logWriter) completeLogWrites(writes []logWrite, duration time.Duration)
 // trimLog evicts and truncates the applied entries that no replica needs. Truncation is local and
 // unsynced: it follows the applied state in the same WAL, so a crash cannot keep it and lose that.
 func (r *replica) trimLog() {
-	evictionIndex := r.applied.index
+	evictionIndex := r.applied.Index
 	if r.leader != nil {
-		evictionIndex = min(evictionIndex, max(r.leader.liveMatchIndex, r.log.findSuffixStart(maxCachedLogBytes)))
+		evictionIndex = min(evictionIndex, max(r.leader.liveMatchIndex, r.log.FindSuffixStart(maxCachedLogBytes)))
 	}
-	r.log.evict(evictionIndex)
+	r.log.Evict(evictionIndex)
 
 	maxLogBytes := r.host.config.MaxLogBytes
 	if r.snapshots.runningSnapshotCount > 0 {
 		maxLogBytes *= snapshotLogFactor
 	}
-	index := r.log.findSuffixStart(maxLogBytes)
+	index := r.log.FindSuffixStart(maxLogBytes)
 	if r.history.historyPoll == nil { // A poll needs the digests of replicated entries too.
 		index = max(index, r.replicatedIndex)
 	}
-	index = min(index, r.applied.index)
-	if r.log.getEndOffset(index)-r.log.truncatedOffset >= min(truncationStepBytes, maxLogBytes) {
+	index = min(index, r.applied.Index)
+	if r.log.EndOffset(index)-r.log.EndOffset(r.log.Truncated.Index) >= min(truncationStepBytes, maxLogBytes) {
 		r.truncateLog(index)
 	}
 }
 
 // truncateLog discards the entries up to index, which are applied.
 func (r *replica) truncateLog(index uint64) {
-	previousIndex := r.log.truncated.index
-	previousHistory := r.log.termHistory
-	r.log.truncate(index)
-	r.log.archiveTermHistory()
-	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.encodePosition(index)}
-	if r.log.termHistory != previousHistory {
-		write.termHistory = r.log.termHistory
+	previousIndex := r.log.Truncated.Index
+	previousHistory := r.log.TermHistory
+	r.log.Truncate(index)
+	failStoreOnError(r.log.ArchiveTermHistory())
+	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.EncodePosition(index)}
+	if r.log.TermHistory != previousHistory {
+		write.termHistory = r.log.TermHistory
 	}
 	r.submitWrite(write)
 }

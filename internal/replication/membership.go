@@ -20,8 +20,9 @@ func (h *Host) SetCell(ctx context.Context, descriptor *Descriptor, cellID uint3
 func (a *applier) applyCellChange(entry *raftpb.Entry, cellID uint32) {
 	r := a.replica
 	batch := a.newHostCommandBatch()
-	batch.descriptor = a.makeNextDescriptor(entry)
-	batch.descriptor.CellId = cellID
+	next := a.makeNextDescriptor(entry)
+	next.CellId = cellID
+	batch.SetDescriptor(next)
 	a.commitHostCommand(entry, batch)
 	r.publishStatus()
 	if r.leader != nil {
@@ -35,7 +36,7 @@ func (a *applier) applyCellChange(entry *raftpb.Entry, cellID uint32) {
 func (l *leaderState) reconcileMembership() {
 	r := l.replica
 	// Raft refuses a configuration change until the entries of earlier terms are applied.
-	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term || !r.may(canServe) {
+	if l.isReconfiguring || l.transferTicks > 0 || r.applied.Term != r.hardState.Term || !r.may(canServe) {
 		return
 	}
 	var next *pb.Reconfiguration
@@ -252,7 +253,7 @@ func (a *applier) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.
 		return
 	}
 	batch := a.newHostCommandBatch()
-	batch.descriptor = next
+	batch.SetDescriptor(next)
 	a.commitHostCommand(entry, batch)
 	if change := makeConfChange(previous.Replicas, next.Replicas); isJoint(previous) || isJoint(next) {
 		r.node.ApplyConfChange(change)

@@ -218,10 +218,10 @@ func (r *replica) handleMessage(message *pb.Message) {
 func (r *replica) handleRaftMessage(message *pb.Message) {
 	// In the steady state a message cannot change the role, so its output can wait for the rest of
 	// the input.
-	isSteady := message.Term == r.hardState.term && (r.leader != nil || message.FromReplicaId == r.leaderID)
+	isSteady := message.Term == r.hardState.Term && (r.leader != nil || message.FromReplicaId == r.leaderID)
 	switch messageType := raftpb.MessageType(message.RaftType); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if message.Term >= r.hardState.term {
+		if message.Term >= r.hardState.Term {
 			if !r.history.checkLeaderMessage(message) {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -57,7 +58,7 @@ type ChangeObserver interface {
 // Record is a row of the observer. One with a nil Value is not stored.
 type Record struct {
 	ID    uint64
-	Value sizedMessage
+	Value logstore.Message
 }
 
 // nullObserver is the default ChangeObserver.
@@ -90,17 +91,17 @@ func NewObserverRows() ObserverRows {
 // mapByPrefix returns both maps, by the common start of their stored keys.
 func (r ObserverRows) mapByPrefix() map[string]map[uint64][]byte {
 	return map[string]map[uint64][]byte{
-		string([]byte{prefixStore, kindObserverNote}): r.Notes,
-		string([]byte{prefixObserverRecord}):          r.Records,
+		string([]byte{logstore.PrefixStore, logstore.KindObserverNote}): r.Notes,
+		string([]byte{logstore.PrefixObserverRecord}):                   r.Records,
 	}
 }
 
 // ReadObserverRows returns all rows of the observer.
 func (h *Host) ReadObserverRows() (ObserverRows, error) {
 	rows := NewObserverRows()
-	return rows, h.useDatabase(func() error {
+	return rows, h.store.Use(func() error {
 		for prefix, values := range rows.mapByPrefix() {
-			err := scanSpan(h.store.newIterator, makePrefixSpan([]byte(prefix)), func(key, value []byte) error {
+			err := h.store.Scan(logstore.MakePrefixSpan([]byte(prefix)), func(key, value []byte) error {
 				values[binary.BigEndian.Uint64(key[len(prefix):])] = bytes.Clone(value)
 				return nil
 			})
@@ -117,8 +118,8 @@ func (h *Host) WriteObserverRows(rows ObserverRows) error {
 	if len(rows.Notes)+len(rows.Records) == 0 {
 		return nil
 	}
-	return h.useDatabase(func() error {
-		batch := newBatch(h.store.database, nil)
+	return h.store.Use(func() error {
+		batch := h.store.NewBatch(nil)
 		for prefix, values := range rows.mapByPrefix() {
 			for _, id := range slices.Sorted(maps.Keys(values)) { // The memtable inserts ascending keys faster.
 				key := binary.BigEndian.AppendUint64([]byte(prefix), id)
@@ -129,7 +130,7 @@ func (h *Host) WriteObserverRows(rows ObserverRows) error {
 				}
 			}
 		}
-		return h.store.commit(batch, pebble.NoSync)
+		return h.store.Commit(batch, pebble.NoSync)
 	})
 }
 
@@ -146,7 +147,7 @@ func (a *applier) applyMarker(entry *raftpb.Entry, payload []byte) {
 	}
 	a.commitHostCommand(entry, a.newHostCommandBatch())
 	h := r.host
-	view, err := h.openView(r.descriptor)
+	view, err := h.store.OpenView(r.descriptor)
 	failStoreOnError(err)
 	h.goroutines.Go(func() {
 		defer view.Close()

@@ -22,9 +22,6 @@ type outcomeTable struct {
 	startTime         time.Time
 }
 
-// RecordOutcome keeps a digest of the current command's result, for CrossChecker.CheckOutcome on the proposer.
-func (b *Batch) RecordOutcome(digest uint64) { b.outcomes = append(b.outcomes, digest) }
-
 func (t *outcomeTable) add(key entryKey, digests []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -99,7 +99,7 @@ func (r *replica) subscribeToMembers() {
 func (t *peerTable) findLiveStoreID(nodeID uint32) uint64 {
 	h := t.host
 	if nodeID == h.nodeID {
-		return h.store.id
+		return h.store.ID()
 	}
 	if p := t.peers[nodeID]; p != nil && p.IsLive() {
 		return p.storeID
@@ -115,7 +115,7 @@ func (t *peerTable) isMemberLive(member *pb.Replica) bool {
 // belongs to another cluster.
 func (t *peerTable) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 	h := t.host
-	if h.checkSender(sender) != nil || nodeID == h.nodeID {
+	if h.config.checkSender(sender) != nil || nodeID == h.nodeID {
 		return nil
 	}
 	p := t.findOrAddPeer(nodeID)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -37,7 +38,7 @@ func (p *proposal) fail(err error) {
 func (t *requestTracker) newProposal() *proposal {
 	r := t.replica
 	r.host.lastRequestID++
-	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount, startTime: time.Now()}
+	return &proposal{id: r.host.lastRequestID, term: r.hardState.Term, startTick: r.host.tickCount, startTime: time.Now()}
 }
 
 // submitProposal registers p before propose hands it to Raft, so that it is completed even if the
@@ -65,9 +66,9 @@ func (t *requestTracker) proposeCommands() {
 	t.queuedRequests = requests[count:]
 	p := t.newProposal()
 	p.callbacks = make([]func(any, error), count)
-	data := makeCommandsHeader(p.id, r.host.loop.estimateCommitTimeMs(), bodyLength)
+	data := logstore.MakeCommandsHeader(p.id, r.host.loop.estimateCommitTimeMs(), bodyLength)
 	for i, request := range requests[:count] {
-		data = appendField(data, request.command)
+		data = logstore.AppendField(data, request.command)
 		p.callbacks[i] = request.onResult
 	}
 	r.host.metrics.commands.Add(float64(count))
@@ -94,7 +95,7 @@ func (t *requestTracker) proposeHostCommand(command *pb.HostCommand, done func(a
 	}
 	body, err := command.MarshalVT()
 	failStoreOnError(err)
-	data := append(makeEntryHeader(entryKindHostCommand, p.id, len(body)), body...)
+	data := append(logstore.MakeEntryHeader(logstore.EntryKindHostCommand, p.id, len(body)), body...)
 	t.submitProposal(p, func() error {
 		reconfiguration := command.GetReconfiguration()
 		if reconfiguration == nil {
@@ -105,7 +106,7 @@ func (t *requestTracker) proposeHostCommand(command *pb.HostCommand, done func(a
 		return r.node.ProposeConfChange(change)
 	})
 	r.drainReady()
-	r.leader.urgentIndex = r.log.lastIndex()
+	r.leader.urgentIndex = r.log.LastIndex()
 }
 
 // takeProposal is called for each committed entry, in order, and returns its local proposal or nil.

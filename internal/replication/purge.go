@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -35,7 +36,7 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 		if err := h.config.Observer.DrainRecords(ctx, h); err != nil {
 			return err
 		}
-		return h.useDatabase(func() error { return h.store.Purge(ctx) })
+		return h.store.Use(func() error { return h.store.Purge(ctx) })
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -53,14 +54,14 @@ func (w *logWriter) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct
 			return nil, fmt.Errorf("the replica of group %016x is %s", r.groupID, reason)
 		case !hasLeader:
 			return nil, fmt.Errorf("no leader reported the commit index of group %016x", r.groupID)
-		case r.applied.index < commitIndex:
-			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.index, commitIndex)
+		case r.applied.Index < commitIndex:
+			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.Index, commitIndex)
 		case r.snapshots.runningSnapshotCount > 0:
 			return nil, fmt.Errorf("the recipient of a snapshot of group %016x needs its log", r.groupID)
 		}
 	}
 	for _, r := range h.replicaTable.ordered {
-		if index := commitIndexes[r.groupID]; index > r.log.truncated.index {
+		if index := commitIndexes[r.groupID]; index > r.log.Truncated.Index {
 			r.truncateLog(index)
 		}
 	}
@@ -69,18 +70,12 @@ func (w *logWriter) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct
 	return written, nil
 }
 
-func (h *Host) useDatabase(use func() error) error {
-	if !h.databaseUsers.acquire() {
-		return ErrClosed
-	}
-	defer h.databaseUsers.release()
-	return use()
-}
-
 // ReadErasureTimes returns what WriteErasureTimes has stored, or an empty message.
 func (h *Host) ReadErasureTimes() (*pb.ErasureTimes, error) {
 	times := &pb.ErasureTimes{}
-	err := h.useDatabase(func() error { return h.store.readMessage([]byte{prefixStore, kindErasureTimes}, times) })
+	err := h.store.Use(func() error {
+		return h.store.ReadMessage([]byte{logstore.PrefixStore, logstore.KindErasureTimes}, times)
+	})
 	if errors.Is(err, pebble.ErrNotFound) {
 		return times, nil
 	}
@@ -89,10 +84,10 @@ func (h *Host) ReadErasureTimes() (*pb.ErasureTimes, error) {
 
 // WriteErasureTimes stores times durably.
 func (h *Host) WriteErasureTimes(times *pb.ErasureTimes) error {
-	return h.useDatabase(func() error {
-		batch := newBatch(h.store.database, nil)
-		batch.setMessage([]byte{prefixStore, kindErasureTimes}, times)
-		return h.store.commit(batch, pebble.Sync)
+	return h.store.Use(func() error {
+		batch := h.store.NewBatch(nil)
+		batch.SetMessage([]byte{logstore.PrefixStore, logstore.KindErasureTimes}, times)
+		return h.store.Commit(batch, pebble.Sync)
 	})
 }
 
@@ -100,4 +95,4 @@ func (h *Host) WriteErasureTimes(times *pb.ErasureTimes) error {
 func (h *Host) ListSetAsideStores() ([]string, error) { return h.store.ListSetAsideDatabases() }
 
 // DeleteSetAsideStores deletes them. The caller has proved that none holds the only copy of a row (I13).
-func (h *Host) DeleteSetAsideStores() error { return h.useDatabase(h.store.DeleteSetAsideDatabases) }
+func (h *Host) DeleteSetAsideStores() error { return h.store.Use(h.store.DeleteSetAsideDatabases) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -29,7 +30,7 @@ type positionPoll struct {
 
 // logEnd identifies the whole log of a voter.
 type logEnd struct {
-	logPosition
+	position      logstore.Position
 	historyDigest uint64
 	// isPrefix keeps the result of a comparison with the local log, which may be truncated afterwards.
 	isPrefix bool
@@ -39,7 +40,7 @@ type logEnd struct {
 type blockedRead struct {
 	request
 	startTick uint64
-	position  logPosition
+	position  logstore.Position
 }
 
 // ReadSet describes the rows that a read depends on. Its methods run on the event loop.
@@ -143,10 +144,10 @@ func (q *quorumReader) handlePositionRequest(request *pb.Message) {
 	if !r.election.IsConfirmed() || r.comparer.isUncomparedLearner() {
 		return
 	}
-	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(r.log.lastIndex())}
+	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.EncodePosition(r.log.LastIndex())}
 	if r.leader != nil {
-		response.Term = r.hardState.term
-		response.Commit = r.hardState.commit
+		response.Term = r.hardState.Term
+		response.Commit = r.hardState.Commit
 		follower := r.leader.getFollower(request.FromReplicaId)
 		follower.isSecondary = false
 		follower.readingEndTick = r.host.tickCount + readingFollowerTicks
@@ -162,14 +163,14 @@ func (q *quorumReader) handlePositionResponse(response *pb.Message) {
 	r := q.replica
 	for _, poll := range q.positionPolls {
 		if poll.id == response.Nonce {
-			poll.logEnds[response.FromReplicaId] = logEnd{logPosition: decodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
+			poll.logEnds[response.FromReplicaId] = logEnd{position: logstore.DecodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
 			r.markDirty()
 		}
 	}
 	// A log that ends in the leader's term is a prefix of the leader's log.
-	last := r.log.lastPosition()
-	isLeaderPrefix := response.FromReplicaId == r.leaderID && response.Term == r.hardState.term && response.Term == last.term
-	if commitIndex := min(response.Commit, last.index); isLeaderPrefix && commitIndex > r.hardState.commit {
+	last := r.log.LastPosition()
+	isLeaderPrefix := response.FromReplicaId == r.leaderID && response.Term == r.hardState.Term && response.Term == last.Term
+	if commitIndex := min(response.Commit, last.Index); isLeaderPrefix && commitIndex > r.hardState.Commit {
 		r.stepLocalHeartbeat(r.leaderID, commitIndex)
 	}
 }
@@ -186,13 +187,13 @@ func (q *quorumReader) completeQuorumReads() {
 		return true
 	})
 	// An entry is also obsolete once an earlier index is applied in a later term.
-	q.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.isAheadOf(r.applied) })
+	q.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.IsAheadOf(r.applied) })
 }
 
 func (q *quorumReader) hasCurrentLog(poll *positionPoll) bool {
 	r := q.replica
 	for replicaID, end := range poll.logEnds {
-		if !end.isPrefix && r.log.contains(end.logPosition) && !r.log.hasOtherHistory(end.index, end.historyDigest) {
+		if !end.isPrefix && r.log.Contains(end.position) && !r.log.HasOtherHistory(end.position.Index, end.historyDigest) {
 			poll.logEnds[replicaID] = logEnd{isPrefix: true}
 		}
 	}
@@ -202,11 +203,11 @@ func (q *quorumReader) hasCurrentLog(poll *positionPoll) bool {
 // canScanUnappliedEntries reports whether those entries are few, in memory, and free of host commands.
 func (q *quorumReader) canScanUnappliedEntries() bool {
 	r := q.replica
-	if r.applied.index < max(r.log.evictedIndex, r.log.findSuffixStart(maxScannedLogBytes)) {
+	if r.applied.Index < max(r.log.EvictedIndex, r.log.FindSuffixStart(maxScannedLogBytes)) {
 		return false
 	}
-	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
-		if !hasApplicationCommands(r.log.getRecord(index).entry) {
+	for index := r.applied.Index + 1; index <= r.log.LastIndex(); index++ {
+		if !logstore.HasApplicationCommands(r.log.Entry(index)) {
 			return false
 		}
 	}
@@ -234,7 +235,7 @@ func (q *quorumReader) blockReads(poll *positionPoll) {
 }
 
 type unappliedCommand struct {
-	position    logPosition
+	position    logstore.Position
 	data        []byte
 	isMalformed bool
 }
@@ -242,10 +243,10 @@ type unappliedCommand struct {
 // listAffectingCommands returns the unapplied commands that affect readSet or are malformed, in log order.
 func (q *quorumReader) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
 	r := q.replica
-	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
-		entry := r.log.getRecord(index).entry
-		for _, body := splitEntryData(entry.Data); len(body) > 0; {
-			data, remainder, err := cutField(body)
+	for index := r.applied.Index + 1; index <= r.log.LastIndex(); index++ {
+		entry := r.log.Entry(index)
+		for _, body := logstore.SplitEntryData(entry.Data); len(body) > 0; {
+			data, remainder, err := logstore.CutField(body)
 			if err != nil {
 				commands = append(commands, unappliedCommand{position: getPosition(entry), isMalformed: true})
 				break

@@ -52,7 +52,7 @@ func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 	// The event loop replaces the published status before any row can change its owner, so a view
 	// that was opened between two equal loads matches the descriptor.
 	for status := r.published.Load(); status != nil && status.IsVerified; status = r.published.Load() {
-		view, err := h.openView(status.Descriptor)
+		view, err := h.store.OpenView(status.Descriptor)
 		if err != nil {
 			return nil, err
 		}
@@ -62,18 +62,6 @@ func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 		view.Close()
 	}
 	return nil, &NotLeaderError{GroupID: groupID}
-}
-
-func (h *Host) openView(descriptor *Descriptor) (*View, error) {
-	if h.Err() != nil || !h.databaseUsers.acquire() {
-		return nil, ErrClosed
-	}
-	iterator, err := openIterator(h.store.database, nil, h.skips)
-	if err != nil {
-		h.databaseUsers.release()
-		return nil, err
-	}
-	return &View{descriptor: descriptor, iterator: iterator, users: &h.databaseUsers}, nil
 }
 
 func (t *requestTracker) startReadRound(callbacks []func(error)) {
@@ -124,7 +112,7 @@ func (t *requestTracker) finishReadRounds(err error, matches func(*readRound) bo
 }
 
 func (t *requestTracker) completeReads() {
-	t.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= t.replica.applied.index })
+	t.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= t.replica.applied.Index })
 }
 
 func (t *requestTracker) failReads(err error) {

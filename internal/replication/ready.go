@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -13,19 +14,19 @@ import (
 func (r *replica) drainReady() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
-		previous, previousLastIndex := r.hardState, r.log.lastIndex()
+		previous, previousLastIndex := r.hardState, r.log.LastIndex()
 		if state := ready.HardState; !raft.IsEmptyHardState(state) {
-			r.hardState = hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}
+			r.hardState = logstore.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
 		}
 		if len(ready.Entries) > 0 {
-			r.log.append(ready.Entries)
+			r.log.Append(ready.Entries)
 		}
 		if ready.SoftState != nil {
 			r.changeRole(ready.RaftState, ready.Lead)
-		} else if r.hardState.term != previous.term {
+		} else if r.hardState.Term != previous.Term {
 			r.changeRole(r.role, r.leaderID)
 		}
-		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.commit != previous.commit) {
+		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.Commit != previous.Commit) {
 			r.wake()
 		}
 		r.applier.committedEntries = append(r.applier.committedEntries, ready.CommittedEntries...)
@@ -51,12 +52,12 @@ func (r *replica) drainReady() {
 
 // persist queues the write of a MsgStorageAppend. A change of the commit index alone is not
 // written: it is stored with the next entries, and the applied index is a lower bound.
-func (r *replica) persist(message *raftpb.Message, previous hardState, previousLastIndex uint64) {
+func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, previousLastIndex uint64) {
 	switch {
-	case len(message.Entries) > 0 || r.hardState.term != previous.term || r.hardState.vote != previous.vote:
+	case len(message.Entries) > 0 || r.hardState.Term != previous.Term || r.hardState.Vote != previous.Vote:
 		r.submitWrite(logWrite{
 			hardState: r.hardState, entries: message.Entries, responses: message.Responses,
-			deleteAfter: r.log.lastIndex(), deleteThrough: previousLastIndex,
+			deleteAfter: r.log.LastIndex(), deleteThrough: previousLastIndex,
 		})
 	case r.pendingWriteCount == 0:
 		r.deliverResponses(message.Responses)
@@ -103,7 +104,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 		r.leader = newLeaderState(r)
 		r.host.metrics.leaderships.Inc()
 	case role == raft.StateCandidate:
-		r.election.StartCandidacy(r.hardState.term)
+		r.election.StartCandidacy(r.hardState.Term)
 		r.campaigner.postponeCampaign()
 	case leaderID == 0 && hadLeader:
 		r.campaigner.postponeCampaign()
@@ -111,7 +112,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 		r.campaigner.isCampaignUrgent = false
-		r.campaigner.lastLeaderTerm = r.hardState.term
+		r.campaigner.lastLeaderTerm = r.hardState.Term
 	}
 	if wasLeader {
 		r.broadcastStepDown()
@@ -134,10 +135,10 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 		}
 		encoded.Entries = make([]*pb.Entry, len(message.Entries))
 		for i, entry := range message.Entries {
-			encoded.Entries[i] = encodeEntry(entry)
+			encoded.Entries[i] = logstore.EncodeEntry(entry)
 		}
 		encoded.ReplicatedIndex = r.replicatedIndex
-		encoded.Nonce = r.log.findProposalID(encoded.Index)
+		encoded.Nonce = r.log.FindProposalID(encoded.Index)
 	case raftpb.MsgTimeoutNow:
 		r.host.sender.hasUrgentOutput = true
 	case raftpb.MsgVote:
@@ -148,10 +149,10 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 	case raftpb.MsgHeartbeat:
 		r.history.describeAcknowledgedEntry(encoded, encoded.Commit)
 	case raftpb.MsgAppResp:
-		encoded.Commit = r.hardState.commit
+		encoded.Commit = r.hardState.Commit
 	case raftpb.MsgHeartbeatResp:
-		encoded.Commit = r.hardState.commit
-		encoded.Nonce = r.log.getHistoryDigest(encoded.Commit)
+		encoded.Commit = r.hardState.Commit
+		encoded.Nonce = r.log.HistoryDigest(encoded.Commit)
 	}
 	if isDeferred {
 		r.sendDeferred(message.GetTo(), encoded)
@@ -169,7 +170,7 @@ func decodeRaftMessage(message *pb.Message) *raftpb.Message {
 	if len(message.Entries) > 0 {
 		decoded.Entries = make([]*raftpb.Entry, len(message.Entries))
 		for i, entry := range message.Entries {
-			decoded.Entries[i] = decodeEntry(entry)
+			decoded.Entries[i] = logstore.DecodeEntry(entry)
 		}
 	}
 	return decoded

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -34,9 +35,9 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	case r.leader == nil && (r.leaderID == 0 || descriptor.HasRemoved(r.leaderID)):
 		// The outgoing voters may have retired before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
-		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
+		if position := (logstore.Position{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}); position.Index > r.hardState.Commit && r.log.Contains(position) {
 			r.history.isCommitTermUnknown = true
-			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
+			r.stepLocalHeartbeat(election.NoCandidateID, position.Index)
 		}
 		if r.leaderID != 0 {
 			r.campaigner.forgetLeader()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -35,9 +36,9 @@ type replica struct {
 
 	descriptor   *Descriptor
 	stateMachine atomic.Pointer[StateMachine]
-	log          *raftLog
-	hardState    hardState
-	applied      logPosition
+	log          *logstore.Log
+	hardState    logstore.HardState
+	applied      logstore.Position
 
 	node     *raft.RawNode
 	election *election.Machine
@@ -80,14 +81,14 @@ type replica struct {
 }
 
 // newReplica returns a polling replica without a state machine.
-func (g *groupLoader) newReplica(descriptor *Descriptor, state hardState, applied *pb.LogPosition, log *raftLog) (*replica, error) {
+func (g *groupLoader) newReplica(descriptor *Descriptor, state logstore.HardState, applied *pb.LogPosition, log *logstore.Log) (*replica, error) {
 	h := g.host
 	for _, member := range descriptor.Replicas {
-		if member.StoreId == h.store.id {
-			state.commit = max(state.commit, applied.Index)
+		if member.StoreId == h.store.ID() {
+			state.Commit = max(state.Commit, applied.Index)
 			r := &replica{
 				host: h, groupID: descriptor.GroupId, id: member.ReplicaId, startKey: descriptor.StartKey,
-				descriptor: descriptor, log: log, hardState: state, applied: decodePosition(applied),
+				descriptor: descriptor, log: log, hardState: state, applied: logstore.DecodePosition(applied),
 				election: election.NewMachine(member.ReplicaId, newRandomID(), descriptor),
 			}
 			r.changeDigests.reset(applied)
@@ -102,7 +103,7 @@ func (g *groupLoader) newReplica(descriptor *Descriptor, state hardState, applie
 			return r, nil
 		}
 	}
-	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.id)
+	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.ID())
 }
 
 func (r *replica) getLogger() *slog.Logger {
@@ -114,7 +115,7 @@ func (r *replica) startNode() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      r.id,
 		Storage: raftStorage{r},
-		Applied: r.applied.index,
+		Applied: r.applied.Index,
 		Logger:  raftLogger{},
 		// A follower is never ticked, so with CheckQuorum it refuses to vote until ForgetLeader.
 		// A leader is ticked only to make it step down.

@@ -7,20 +7,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
 // writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
-func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied *pb.LogPosition, isCompared bool) {
+func writeReplicaState(set func(key []byte, message logstore.Message), descriptor *Descriptor, state logstore.HardState, applied *pb.LogPosition, isCompared bool) {
 	groupID := descriptor.GroupId
-	set(makeStateKey(groupID, suffixApplied), applied)
+	set(logstore.MakeStateKey(groupID, logstore.SuffixApplied), applied)
 	if isCompared {
-		set(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
+		set(logstore.MakeStateKey(groupID, logstore.SuffixCompared), &rpc.Empty{})
 	}
-	set(makeStateKey(groupID, suffixDescriptor), descriptor)
-	set(makeStateKey(groupID, suffixHardState), state.encode())
-	set(makeStateKey(groupID, suffixTruncated), applied)
+	set(logstore.MakeStateKey(groupID, logstore.SuffixDescriptor), descriptor)
+	set(logstore.MakeStateKey(groupID, logstore.SuffixHardState), state.Encode())
+	set(logstore.MakeStateKey(groupID, logstore.SuffixTruncated), applied)
 }
 
 // groupLoader creates the store's replicas: from their stored state, by bootstrap, or as the children of a split.
@@ -30,7 +31,7 @@ type groupLoader struct {
 
 func (g *groupLoader) loadReplicas() error {
 	h := g.host
-	err := scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixTombstone}), func(_, value []byte) error {
+	err := h.store.Scan(logstore.MakePrefixSpan([]byte{logstore.PrefixTombstone}), func(_, value []byte) error {
 		descriptor := &Descriptor{}
 		err := descriptor.UnmarshalVT(value)
 		h.tombstones[descriptor.GroupId] = descriptor
@@ -39,18 +40,18 @@ func (g *groupLoader) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, value []byte) error {
+	return h.store.Scan(logstore.MakePrefixSpan([]byte{logstore.PrefixState}), func(key, value []byte) error {
 		groupID := binary.BigEndian.Uint64(key[1:])
-		switch key[groupPrefixLength] {
-		case suffixDescriptor:
+		switch key[logstore.GroupPrefixLength] {
+		case logstore.SuffixDescriptor:
 			return g.loadReplica(groupID)
-		case suffixDiverged: // sorts after the descriptor
+		case logstore.SuffixDiverged: // sorts after the descriptor
 			h.replicaTable.byGroupID[groupID].isDiverged = true
-		case suffixTermHistory:
+		case logstore.SuffixTermHistory:
 			history := &pb.TermHistory{}
-			h.replicaTable.byGroupID[groupID].log.termHistory = history
+			h.replicaTable.byGroupID[groupID].log.TermHistory = history
 			return history.UnmarshalVT(value)
-		case suffixContradiction:
+		case logstore.SuffixContradiction:
 			h.replicaTable.byGroupID[groupID].history.stopAsContradicted(string(value))
 		}
 		return nil
@@ -61,29 +62,29 @@ func (g *groupLoader) loadReplica(groupID uint64) error {
 	h := g.host
 	descriptor, state, applied, truncated := &Descriptor{}, &pb.HardState{}, &pb.LogPosition{}, &pb.LogPosition{}
 	if err := errors.Join(
-		h.store.readMessage(makeStateKey(groupID, suffixDescriptor), descriptor),
-		h.store.readMessage(makeStateKey(groupID, suffixHardState), state),
-		h.store.readMessage(makeStateKey(groupID, suffixApplied), applied),
-		h.store.readMessage(makeStateKey(groupID, suffixTruncated), truncated),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixDescriptor), descriptor),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixHardState), state),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixApplied), applied),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixTruncated), truncated),
 	); err != nil {
 		return err
 	}
-	log, err := loadRaftLog(h.store, groupID, truncated)
+	log, err := logstore.LoadLog(h.store, groupID, truncated)
 	if err != nil {
 		return err
 	}
-	if !log.contains(decodePosition(applied)) || state.Commit > log.lastIndex() {
+	if !log.Contains(logstore.DecodePosition(applied)) || state.Commit > log.LastIndex() {
 		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
-			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.lastIndex())
+			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.LastIndex())
 	}
-	r, err := g.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
+	r, err := g.newReplica(descriptor, logstore.HardState{Term: state.Term, Vote: state.Vote, Commit: state.Commit}, applied, log)
 	if err == nil {
 		err = r.loadStateMachine()
 	}
 	if err != nil {
 		return err
 	}
-	err = h.store.readMessage(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
+	err = h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixCompared), &rpc.Empty{})
 	r.comparer.needsComparison = errors.Is(err, pebble.ErrNotFound)
 	if err != nil && !r.comparer.needsComparison {
 		return err
@@ -103,7 +104,7 @@ func (r *replica) loadStateMachine() error {
 
 func (g *groupLoader) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
 	h := g.host
-	view, err := h.openView(descriptor)
+	view, err := h.store.OpenView(descriptor)
 	if err != nil {
 		return nil, err
 	}

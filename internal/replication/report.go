@@ -47,8 +47,8 @@ func (r *replica) collectEvidence() replicaEvidence {
 		return evidence
 	}
 	// Before its first commit, a new leader may not know of all commits of its predecessor.
-	if r.log.findTerm(r.hardState.commit) == r.hardState.term {
-		evidence.commitIndex = r.hardState.commit
+	if r.log.FindTerm(r.hardState.Commit) == r.hardState.Term {
+		evidence.commitIndex = r.hardState.Commit
 	}
 	for index, member := range r.descriptor.Replicas {
 		if member.ReplicaId == r.id || r.leader.isFollowerCurrent(member) {

@@ -177,9 +177,9 @@ func (r *replica) getLeaderHint() uint32 {
 	switch {
 	case r.leaderID != 0:
 		return r.leaderNodeID
-	case r.campaigner.isCampaignUrgent && r.hardState.term > r.campaigner.lastLeaderTerm && r.role != raft.StatePreCandidate:
+	case r.campaigner.isCampaignUrgent && r.hardState.Term > r.campaigner.lastLeaderTerm && r.role != raft.StatePreCandidate:
 		// A candidate has won a pre-vote, and holds its requests, so clients turn to it during its last two round trips.
-		return r.findNodeID(r.hardState.vote)
+		return r.findNodeID(r.hardState.Vote)
 	default:
 		return r.successorNodeID
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -76,19 +77,19 @@ type RestoreSpec struct {
 // as a snapshot. The only local replicas that may overlap the descriptor are abandoned or retiring ones, which it replaces.
 func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	descriptor := spec.Descriptor
-	if err := h.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
+	if err := h.config.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
 		return err
 	}
-	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.id {
-		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.id)
+	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.ID() {
+		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.ID())
 	}
 	if err := h.deleteStoppedReplicas(descriptor); err != nil {
 		return err
 	}
-	if !h.databaseUsers.acquire() {
+	if !h.store.Acquire() {
 		return ErrClosed
 	}
-	defer h.databaseUsers.release()
+	defer h.store.Release()
 	// The session keeps snapshots and other restorations out of the span.
 	session := &snapshotSession{offer: &pb.SnapshotOffer{SessionId: newRandomID(), GroupDescriptor: descriptor}}
 	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.receiver.reserveSpan(session) }); err != nil {
@@ -98,12 +99,12 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	if err := h.receiver.ingestRows(session.offer.SessionId, spec); err != nil {
 		return err
 	}
-	batch := newBatch(h.store.database, descriptor)
-	batch.index = initialIndex
+	batch := h.store.NewBatch(descriptor)
+	batch.BeginEntry(initialIndex, 0, false)
 	err := spec.Finish(batch)
-	batch.closeIterators()
+	batch.CloseIterators()
 	if err != nil {
-		return errors.Join(err, batch.writes.Close())
+		return errors.Join(err, batch.Discard())
 	}
 	_, err = callOnLoop(h, func() (struct{}, error) {
 		h.groups.startCreatedGroup(batch, cmp.Or(spec.ChangeDigest, newRandomID())).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
@@ -126,12 +127,12 @@ func (s *snapshotReceiver) ingestRows(sessionID uint64, spec RestoreSpec) error 
 	h := s.host
 	ingestion := h.store.NewIngestion(sessionID)
 	defer ingestion.Discard()
-	for _, span := range h.listDataSpans(spec.Descriptor) {
+	for _, span := range h.config.listDataSpans(spec.Descriptor) {
 		ingestion.BeginSpan(span.Start, span.End)
 		if IsLocalRow(span.Start) {
 			span = GetLocalRowSpan()
 		}
-		err := spec.ScanRows(span, func(key, value []byte) { ingestion.Set(makeStoreKey(spec.Descriptor.GroupId, key), value) })
+		err := spec.ScanRows(span, func(key, value []byte) { ingestion.Set(logstore.MakeStoreKey(spec.Descriptor.GroupId, key), value) })
 		if err != nil {
 			return err
 		}
@@ -155,5 +156,5 @@ func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.openView(descriptor)
+	return h.store.OpenView(descriptor)
 }

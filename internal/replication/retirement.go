@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -76,7 +77,7 @@ func (r *replica) requestSuccessors(nodeIDs []uint32, key []byte) {
 	for _, nodeID := range nodeIDs {
 		r.host.sender.queueMessage(nodeID, &pb.Message{
 			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: key,
-			Index: r.hardState.commit,
+			Index: r.hardState.Commit,
 		})
 	}
 }
@@ -99,13 +100,15 @@ func (m *messageRouter) handleSuccessorRequest(nodeID uint32, request *pb.Messag
 	response := &pb.Message{Kind: pb.MessageKind_KIND_SUCCESSOR_RESPONSE, GroupDescriptor: descriptor, Reject: !isHolder}
 	if found && descriptor.GroupId == request.GroupId {
 		r := h.replicaTable.byGroupID[request.GroupId]
-		response.TermHistory = r.log.extendTermHistory(r.hardState.commit)
+		response.TermHistory = r.log.ExtendTermHistory(r.hardState.Commit)
 		// Release 0.3.0 sends no commit index.
 		if recent := response.TermHistory.GetPositions(); len(recent) > 0 && request.Index != 0 && request.Index <= recent[len(recent)/2].Index {
-			response.TermHistory = r.log.prependTermArchive(response.TermHistory)
+			history, err := r.log.PrependTermArchive(response.TermHistory)
+			failStoreOnError(err)
+			response.TermHistory = history
 		}
 		if isHolder && r.may(canRespond) && r.leaderID != 0 {
-			response.History = r.log.encodePosition(r.hardState.commit)
+			response.History = r.log.EncodePosition(r.hardState.Commit)
 		}
 	}
 	h.sender.reply(nodeID, request, response)
@@ -156,7 +159,7 @@ func (m *messageRouter) handleSuccessorResponse(nodeID uint32, response *pb.Mess
 	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }
 	isMember := descriptor.FindReplica(r.id) != nil || r.isSupersededBy(descriptor) &&
 		slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
-			return member.StoreId == h.store.id && member.Role == pb.Role_ROLE_VOTER
+			return member.StoreId == h.store.ID() && member.Role == pb.Role_ROLE_VOTER
 		})
 	awaitsSnapshot := isMember && slices.ContainsFunc(descriptor.Replicas, isHolder)
 	if !awaitsSnapshot && !election.HasQuorum(descriptor, isHolder) {
@@ -173,12 +176,12 @@ func (m *messageRouter) handleSuccessorResponse(nodeID uint32, response *pb.Mess
 // deleteRows ends a retirement.
 func (r *replica) deleteRows() {
 	h := r.host
-	batch := newBatch(h.store.database, nil)
-	for _, span := range append(h.listDataSpans(r.descriptor), makeGroupSpan(prefixState, r.groupID), makeGroupSpan(prefixLog, r.groupID)) {
-		batch.clearSpan(span)
+	batch := h.store.NewBatch(nil)
+	for _, span := range append(h.config.listDataSpans(r.descriptor), logstore.MakeGroupSpan(logstore.PrefixState, r.groupID), logstore.MakeGroupSpan(logstore.PrefixLog, r.groupID)) {
+		batch.ClearSpan(span)
 	}
-	batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), h.tombstones[r.groupID])
-	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	batch.SetMessage(logstore.MakeGroupPrefix(logstore.PrefixTombstone, r.groupID), h.tombstones[r.groupID])
+	failStoreOnError(h.store.Commit(batch, pebble.NoSync))
 	h.config.Observer.ObserveDeletion(r.groupID)
 	h.replicaTable.remove(r)
 	failStoreOnError(r.lifecycle.changeTo(stateDeleted))

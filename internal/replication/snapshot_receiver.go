@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -38,7 +39,7 @@ type snapshotDelivery struct {
 // installPlan is what the event loop knows about the stopped replica that a snapshot replaces.
 type installPlan struct {
 	replica   *replica
-	hardState hardState
+	hardState logstore.HardState
 	// previousEndKey exceeds the snapshot's end key if the snapshot skips a split.
 	previousEndKey []byte
 	// keepsLogSuffix is set if the log continues the snapshot, so that it may hold acknowledged entries.
@@ -114,13 +115,13 @@ func (s *snapshotReceiver) abandonSnapshots(nodeID uint32) {
 func (s *snapshotReceiver) validateSnapshot(session *snapshotSession) error {
 	h := s.host
 	offer, descriptor := session.offer, session.offer.GroupDescriptor
-	if err := h.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
+	if err := h.config.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
 		return err
 	}
 	if p := h.peerTable.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
 		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
 	}
-	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.id {
+	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.ID() {
 		return fmt.Errorf("replica %d belongs to another store", offer.ToReplicaId)
 	}
 	if tombstone := h.tombstones[descriptor.GroupId]; tombstone != nil && tombstone.HasRemoved(offer.ToReplicaId) {
@@ -152,9 +153,9 @@ func (s *snapshotReceiver) validateSnapshot(session *snapshotSession) error {
 
 func (r *replica) validateSnapshotIndex(index uint64) error {
 	switch {
-	case !r.isDiverged && index <= r.applied.index:
+	case !r.isDiverged && index <= r.applied.Index:
 		return errReplicaUpToDate
-	case index < r.applied.index || r.leader != nil:
+	case index < r.applied.Index || r.leader != nil:
 		return fmt.Errorf("replica leads, or is ahead of snapshot index %d", index)
 	}
 	return nil
@@ -204,7 +205,7 @@ func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 		chunk, payload := delivery.chunk, delivery.call.Payload.Bytes
 		if stager == nil {
 			stager = s.newSnapshotStager(session.offer, chunk.IsLast)
-			defer stager.discard()
+			defer stager.Discard()
 		}
 		var err error
 		switch {
@@ -239,7 +240,7 @@ func (s *snapshotReceiver) installSnapshot(session *snapshotSession, stager *sna
 		return plan.err
 	}
 	h.config.FaultHook.Reach(PointSnapshotBeforeInstall)
-	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
+	descriptor, applied := session.offer.GroupDescriptor, logstore.DecodePosition(session.offer.Applied)
 	stateMachine, err := s.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
 	if err != nil {
 		// It is unknown whether the stopped replica's state is still in the store.
@@ -256,17 +257,17 @@ func (s *snapshotReceiver) installSnapshot(session *snapshotSession, stager *sna
 		r.changeDigests.reset(session.offer.Applied)
 		r.history.historyPoll = nil
 		r.comparer.needsComparison = isForLearner(session.offer)
-		r.comparer.isUncomparedCopy = applied.term >= firstLeaderTerm // A group without entries has just been created.
+		r.comparer.isUncomparedCopy = applied.Term >= firstLeaderTerm // A group without entries has just been created.
 		r.comparer.checksum = nil
 		r.history.isCommitTermUnknown = true
 		if !plan.keepsLogSuffix {
-			r.log = newRaftLog(h.store, r.groupID, session.offer.Applied)
-		} else if applied.index > r.log.truncated.index {
-			r.log.truncate(applied.index)
+			r.log = logstore.NewLog(h.store, r.groupID, session.offer.Applied)
+		} else if applied.Index > r.log.Truncated.Index {
+			r.log.Truncate(applied.Index)
 		}
-		r.history.protectedIndex = min(r.history.protectedIndex, r.log.lastIndex()) // protectLogs also runs during the install.
-		r.log.termHistory = session.offer.TermHistory
-		r.log.archiveTermHistory()
+		r.history.protectedIndex = min(r.history.protectedIndex, r.log.LastIndex()) // protectLogs also runs during the install.
+		r.log.TermHistory = session.offer.TermHistory
+		failStoreOnError(r.log.ArchiveTermHistory())
 		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()
@@ -282,36 +283,36 @@ func (s *snapshotReceiver) planInstall(session *snapshotSession, plans chan<- in
 		plans <- installPlan{err: err}
 		return
 	}
-	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
+	descriptor, applied := session.offer.GroupDescriptor, logstore.DecodePosition(session.offer.Applied)
 	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	isNew := r == nil
 	if isNew {
 		// It starts as a polling replica: the store may have held it before a rollback.
 		var err error
-		r, err = h.groups.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
+		r, err = h.groups.newReplica(descriptor, logstore.HardState{}, session.offer.Applied, logstore.NewLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
 		r.voter.confirmSkippedChild()
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
 	r.stop(stateSuspended, func() {
-		if err := r.validateSnapshotIndex(applied.index); err != nil && !isNew {
+		if err := r.validateSnapshotIndex(applied.Index); err != nil && !isNew {
 			r.resume() // its last apply task has overtaken the snapshot
 			plans <- installPlan{err: err}
 			return
 		}
 		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey}
-		plan.keepsLogSuffix = r.log.contains(applied) && r.log.getHistoryDigest(applied.index) == session.offer.Applied.HistoryDigest
-		plan.hardState.commit = max(plan.hardState.commit, applied.index)
+		plan.keepsLogSuffix = r.log.Contains(applied) && r.log.HistoryDigest(applied.Index) == session.offer.Applied.HistoryDigest
+		plan.hardState.Commit = max(plan.hardState.Commit, applied.Index)
 		// The snapshot of a new group precedes firstLeaderTerm, whose leader has already counted this replica's vote.
-		if term := max(applied.term, firstLeaderTerm); plan.hardState.term < term {
-			plan.hardState.term, plan.hardState.vote = term, election.NoCandidateID
+		if term := max(applied.Term, firstLeaderTerm); plan.hardState.Term < term {
+			plan.hardState.Term, plan.hardState.Vote = term, election.NoCandidateID
 		}
 		plans <- plan
 	})
 }
 
-func (s *snapshotReceiver) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
+func (s *snapshotReceiver) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logstore.Position, plan installPlan) (StateMachine, error) {
 	h := s.host
 	if err := stager.addRows(lastPayload); err != nil {
 		return nil, err
@@ -319,9 +320,9 @@ func (s *snapshotReceiver) commitSnapshot(stager *snapshotStager, lastPayload []
 	if err := s.importObserverState(stager.offer, stager.observerParts); err != nil {
 		return nil, err
 	}
-	obsoleteLog := makeGroupSpan(prefixLog, descriptor.GroupId)
+	obsoleteLog := logstore.MakeGroupSpan(logstore.PrefixLog, descriptor.GroupId)
 	if plan.keepsLogSuffix {
-		obsoleteLog.End = makeLogKey(descriptor.GroupId, applied.index+1)
+		obsoleteLog.End = logstore.MakeLogKey(descriptor.GroupId, applied.Index+1)
 	}
 	obsoleteSpans := []Span{obsoleteLog}
 	if !bytes.Equal(plan.previousEndKey, descriptor.EndKey) {

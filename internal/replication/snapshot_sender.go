@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -85,8 +86,9 @@ func (s *snapshotSender) startQueuedSnapshots() {
 			continue
 		}
 		// A failed read of the history panics, which must not leave the view open.
-		history := r.log.prependTermArchive(r.log.extendTermHistory(r.hardState.commit))
-		view, err := h.openView(r.descriptor)
+		history, err := r.log.PrependTermArchive(r.log.ExtendTermHistory(r.hardState.Commit))
+		failStoreOnError(err)
+		view, err := h.store.OpenView(r.descriptor)
 		failStoreOnError(err)
 		observerParts := h.config.Observer.ExportState(r.groupID)
 		s.sendingSnapshotCount++
@@ -110,7 +112,7 @@ func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, 
 		r.getLogger().Debug("snapshot not delivered", "peer_node_id", recipient.NodeId, "error", err)
 	} else if r.leader != nil {
 		// The recipient durably has the committed entries up to index, which is what this response says.
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.term), Index: &index})
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.Term), Index: &index})
 		r.wake()
 	}
 	h.snapshots.startQueuedSnapshots()
@@ -121,9 +123,9 @@ func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte]
 	h := s.host
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
-		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{}, TermHistory: history,
+		GroupDescriptor: view.Descriptor(), Applied: &pb.LogPosition{}, TermHistory: history,
 	}
-	value, _, err := view.Get(makeStateKey(view.descriptor.GroupId, suffixApplied))
+	value, _, err := view.Get(logstore.MakeStateKey(view.Descriptor().GroupId, logstore.SuffixApplied))
 	if err = errors.Join(err, offer.Applied.UnmarshalVT(value)); err != nil {
 		return 0, fmt.Errorf("read the applied position: %w", err)
 	}
@@ -146,29 +148,19 @@ func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte]
 		return err
 	}
 	addRow := func(key, value []byte) error {
-		if payload = appendField(appendField(payload, key), value); len(payload) < snapshotChunkBytes {
+		if payload = logstore.AppendField(logstore.AppendField(payload, key), value); len(payload) < snapshotChunkBytes {
 			return nil
 		}
 		return sendChunk()
 	}
 	for part := range observerParts {
-		if err := addRow([]byte{prefixObserverRecord}, part); err != nil {
+		if err := addRow([]byte{logstore.PrefixObserverRecord}, part); err != nil {
 			return 0, err
 		}
 	}
-	if err := h.scanDataRows(view, addRow); err != nil {
+	if err := h.config.scanDataRows(view, addRow); err != nil {
 		return 0, err
 	}
 	chunk.IsLast = true
 	return offer.Applied.Index, sendChunk()
-}
-
-// scanDataRows visits the group-local rows and the rows of view in key order.
-func (h *Host) scanDataRows(view *View, visit func(key, value []byte) error) error {
-	for _, span := range h.listDataSpans(view.descriptor) {
-		if err := view.Scan(span, visit); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -2,29 +2,15 @@ package replication
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tristore/tristore/internal/pebblestore"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// spanReplacer replaces the contents of disjoint spans atomically. It reports errors at commit.
-type spanReplacer interface {
-	// beginSpan deletes the rows of span. The following rows ascend inside it.
-	beginSpan(span Span)
-	Set(key, value []byte)
-	setMessage(key []byte, message sizedMessage)
-	commitReplacement() error
-	// discard releases whatever was not committed.
-	discard()
-}
-
 // snapshotStager sorts the rows of a snapshot into their spans.
 type snapshotStager struct {
-	spanReplacer
+	logstore.Replacer
 	offer *pb.SnapshotOffer
 	// currentSpan is the last span that was begun, and remainingSpans are those after it.
 	currentSpan    Span
@@ -37,30 +23,26 @@ type snapshotStager struct {
 // memtable flush, and a larger one in table files, because a batch is held in memory.
 func (s *snapshotReceiver) newSnapshotStager(offer *pb.SnapshotOffer, isSingleChunk bool) *snapshotStager {
 	h := s.host
-	stager := &snapshotStager{offer: offer, remainingSpans: h.listDataSpans(offer.GroupDescriptor)}
-	if isSingleChunk {
-		stager.spanReplacer = batchReplacer{newBatch(h.store.database, nil), h.store}
-	} else {
-		stager.spanReplacer = &tableReplacer{Ingestion: h.store.NewIngestion(offer.SessionId)}
-	}
+	stager := &snapshotStager{offer: offer, remainingSpans: h.config.listDataSpans(offer.GroupDescriptor)}
+	stager.Replacer = h.store.NewReplacer(offer.SessionId, isSingleChunk)
 	return stager
 }
 
 func (s *snapshotStager) beginNextSpan() {
 	s.currentSpan, s.remainingSpans = s.remainingSpans[0], s.remainingSpans[1:]
-	s.beginSpan(s.currentSpan)
+	s.BeginSpan(s.currentSpan)
 }
 
 func (s *snapshotStager) addRows(payload []byte) (err error) {
 	for len(payload) > 0 {
 		var key, value []byte
-		if key, payload, err = cutField(payload); err != nil {
+		if key, payload, err = logstore.CutField(payload); err != nil {
 			return err
 		}
-		if value, payload, err = cutField(payload); err != nil {
+		if value, payload, err = logstore.CutField(payload); err != nil {
 			return err
 		}
-		if bytes.Equal(key, []byte{prefixObserverRecord}) {
+		if bytes.Equal(key, []byte{logstore.PrefixObserverRecord}) {
 			s.observerParts = append(s.observerParts, bytes.Clone(value))
 			continue
 		}
@@ -76,48 +58,15 @@ func (s *snapshotStager) addRows(payload []byte) (err error) {
 }
 
 // commit durably installs the rows with the replica's state, and clears obsoleteSpans.
-func (s *snapshotStager) commit(obsoleteSpans []Span, state hardState) error {
+func (s *snapshotStager) commit(obsoleteSpans []Span, state logstore.HardState) error {
 	descriptor := s.offer.GroupDescriptor
-	s.remainingSpans = append(append(s.remainingSpans, obsoleteSpans...), makeGroupSpan(prefixState, descriptor.GroupId))
+	s.remainingSpans = append(append(s.remainingSpans, obsoleteSpans...), logstore.MakeGroupSpan(logstore.PrefixState, descriptor.GroupId))
 	for len(s.remainingSpans) > 0 {
 		s.beginNextSpan()
 	}
-	writeReplicaState(s.setMessage, descriptor, state, s.offer.Applied, !isForLearner(s.offer))
+	writeReplicaState(s.SetMessage, descriptor, state, s.offer.Applied, !isForLearner(s.offer))
 	if history := s.offer.TermHistory; history != nil {
-		s.setMessage(makeStateKey(descriptor.GroupId, suffixTermHistory), history)
+		s.SetMessage(logstore.MakeStateKey(descriptor.GroupId, logstore.SuffixTermHistory), history)
 	}
-	return s.commitReplacement()
-}
-
-// batchReplacer must be used only while the spans are stopped, because it reads them.
-type batchReplacer struct {
-	*Batch
-	store *store
-}
-
-func (b batchReplacer) beginSpan(span Span)      { b.clearSpan(span) }
-func (b batchReplacer) commitReplacement() error { return b.store.commit(b.Batch, pebble.Sync) }
-func (b batchReplacer) discard()                 {}
-
-// tableReplacer writes table files.
-type tableReplacer struct {
-	*pebblestore.Ingestion
-	encodingError error
-}
-
-func (t *tableReplacer) beginSpan(span Span) { t.BeginSpan(span.Start, span.End) }
-func (t *tableReplacer) discard()            { t.Discard() }
-
-func (t *tableReplacer) setMessage(key []byte, message sizedMessage) {
-	value := make([]byte, message.SizeVT())
-	_, err := message.MarshalToSizedBufferVT(value)
-	t.encodingError = errors.Join(t.encodingError, err)
-	t.Set(key, value)
-}
-
-func (t *tableReplacer) commitReplacement() error {
-	if t.encodingError != nil {
-		return t.encodingError
-	}
-	return t.Commit()
+	return s.CommitReplacement()
 }

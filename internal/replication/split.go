@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // A new group starts as if its log had been truncated after entry initialIndex of initialTerm, and
@@ -98,13 +98,13 @@ func (a *applier) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		children[i].applier.parentTerms = a.listTermStarts(entry.GetIndex())
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
-	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {
+	failStoreOnError(h.store.ScanLocal(r.groupID, func(key, value []byte) error {
 		for _, child := range children {
-			batch.Set(makeLocalRowKey(child.groupID, key), value)
+			batch.Set(logstore.MakeLocalRowKey(child.groupID, key), value)
 		}
 		return nil
 	}))
-	batch.descriptor = parent
+	batch.SetDescriptor(parent)
 	a.commitHostCommand(entry, batch)
 	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
 		// The batch holds this replica's vote for itself, which must be durable before it leads.
@@ -127,10 +127,10 @@ func (a *applier) applySplit(entry *raftpb.Entry, split *pb.Split) {
 // digests of origin.
 func (g *groupLoader) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64, origin *pb.LogPosition) *replica {
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
-	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
+	state := logstore.HardState{Term: firstLeaderTerm, Vote: leaderID, Commit: initialIndex}
 	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
-	writeReplicaState(batch.setMessage, descriptor, state, position, true)
-	r, err := g.newReplica(descriptor, state, position, newRaftLog(g.host.store, descriptor.GroupId, position))
+	writeReplicaState(batch.SetMessage, descriptor, state, position, true)
+	r, err := g.newReplica(descriptor, state, position, logstore.NewLog(g.host.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r
 }
@@ -158,7 +158,7 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 }
 
 func (r *replica) leadFirstTerm() {
-	r.hardState.term, r.hardState.vote = initialTerm, 0
+	r.hardState.Term, r.hardState.Vote = initialTerm, 0
 	r.startNode()
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()}) // skips the pre-vote
 	for _, member := range r.descriptor.Replicas {
@@ -170,6 +170,6 @@ func (r *replica) leadFirstTerm() {
 // stepLocalHeartbeat makes the replica follow leaderID in its current term, and commit up to
 // commitIndex, whose entry it has. The response repeats heartbeatContext.
 func (r *replica) stepLocalHeartbeat(leaderID, commitIndex uint64, heartbeatContext ...byte) {
-	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.term), Commit: &commitIndex, Context: heartbeatContext})
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.Term), Commit: &commitIndex, Context: heartbeatContext})
 	r.drainReady()
 }

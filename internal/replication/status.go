@@ -81,12 +81,12 @@ func (r *replica) getStatus() (ReplicaStatus, bool) {
 // storeStatus makes the replica's state visible to other goroutines.
 func (r *replica) storeStatus() {
 	if !r.applier.isApplying {
-		r.appliedIndex.Store(r.applied.index)
+		r.appliedIndex.Store(r.applied.Index)
 	}
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(), IsAbandoned: r.isAbandoned(),
-		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
-		IsVerified: r.listOpenChecks().isVerified(), LastIndex: r.log.lastIndex(), LastTerm: r.log.findTerm(r.log.lastIndex()),
+		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.Term, IsConfirmed: r.election.IsConfirmed(),
+		IsVerified: r.listOpenChecks().isVerified(), LastIndex: r.log.LastIndex(), LastTerm: r.log.FindTerm(r.log.LastIndex()),
 	})
 }
 

@@ -40,9 +40,9 @@ func (v *voter) pollMember(member *pb.Replica) {
 func (v *voter) handleTermRequest(request *pb.Message) {
 	r := v.replica
 	response := r.election.HandleTermRequest(request, v.getLocalState())
-	last := r.log.lastPosition()
-	response.Index = last.index
-	response.LogTerm = last.term
+	last := r.log.LastPosition()
+	response.Index = last.Index
+	response.LogTerm = last.Term
 	r.send(request.FromReplicaId, response)
 	member := r.descriptor.FindReplica(request.FromReplicaId)
 	if member != nil && r.election.NeedsTermResponse(member.ReplicaId, request.ProofLevel) {
@@ -70,8 +70,8 @@ func (v *voter) finishPollIfSafe() {
 		return
 	}
 	if vote != v.getVote() {
-		r.hardState.term = vote.Term
-		r.hardState.vote = vote.CandidateID
+		r.hardState.Term = vote.Term
+		r.hardState.Vote = vote.CandidateID
 		r.submitWrite(logWrite{hardState: r.hardState})
 	}
 	r.startNode()
@@ -141,7 +141,7 @@ func (h *Host) AttestStore() (int, error) {
 
 func (v *voter) getVote() election.Vote {
 	r := v.replica
-	return election.Vote{Term: r.hardState.term, CandidateID: r.hardState.vote}
+	return election.Vote{Term: r.hardState.Term, CandidateID: r.hardState.Vote}
 }
 
 func (v *voter) getLocalState() election.LocalState {
@@ -187,7 +187,7 @@ func (v *voter) applyTally(tally election.Tally) {
 	switch {
 	case tally.IsElected:
 		for _, voterID := range tally.VoterIDs {
-			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.term)})
+			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.Term)})
 		}
 		r.drainReady()
 	case tally.CheckRequest != nil:

@@ -91,7 +91,7 @@ func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64,
 			return none, err
 		}
 		descriptor := view.Descriptor()
-		applied, indexErr := view.loadAppliedPosition()
+		applied, indexErr := view.LoadAppliedPosition()
 		first, err := t.definition.Evaluate(view, query)
 		view.Close()
 		if err := errors.Join(indexErr, err); err != nil {
@@ -216,16 +216,6 @@ func (h *Host) fetchCommitIndex(ctx context.Context, groupID uint64) {
 	case <-finished:
 	case <-ctx.Done():
 	}
-}
-
-// loadAppliedPosition returns the position of the last entry that the view's rows include.
-func (v *View) loadAppliedPosition() (*pb.LogPosition, error) {
-	value, _, err := v.Get(makeStateKey(v.descriptor.GroupId, suffixApplied))
-	if err != nil {
-		return nil, err
-	}
-	position := &pb.LogPosition{}
-	return position, position.UnmarshalVT(value)
 }
 
 func encodeQueryMessage(message rpc.Message) ([]byte, error) {

@@ -1,37 +1,15 @@
 package replication
 
 import (
-	"encoding/binary"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // initialHistoryDigest starts the history of a bootstrapped group. A child continues its parent's.
 const initialHistoryDigest = 1
-
-// extendHistoryDigest returns the digest of the history that ends with entry. In a group from before
-// 0.3.0 it is 0 up to an entry that no such release has written, so all replicas start it at one index.
-func extendHistoryDigest(previous uint64, entry *raftpb.Entry) uint64 {
-	if previous == 0 {
-		if hasApplicationCommands(entry) {
-			return 0
-		}
-		command, _, _ := decodeHostCommand(entry) // applyHostCommand reports the error.
-		if !command.GetChecksumRequest().GetStartsHistoryDigest() {
-			return 0
-		}
-	}
-	var link [24]byte
-	binary.BigEndian.PutUint64(link[0:], previous)
-	binary.BigEndian.PutUint64(link[8:], entry.GetTerm())
-	binary.BigEndian.PutUint64(link[16:], xxhash.Sum64(entry.Data))
-	return max(xxhash.Sum64(link[:]), 1)
-}
 
 // historyPoll verifies a replica that was loaded from its store, without reading its rows.
 //
@@ -61,7 +39,7 @@ type historyPoll struct {
 func (c *historyChecker) startHistoryPoll() {
 	r := c.replica
 	c.historyPoll = &historyPoll{
-		nonce: newRandomID(), startIndex: r.applied.index,
+		nonce: newRandomID(), startIndex: r.applied.Index,
 		pendingResponses: map[uint64]*pb.LogPosition{}, isAgreeing: map[uint64]bool{r.id: true},
 	}
 }
@@ -74,7 +52,7 @@ func (r *replica) inheritVerification(parent *replica, batch *Batch) {
 	r.comparer.isUncomparedCopy = parent.comparer.isUncomparedCopy
 	if parent.comparer.needsComparison {
 		r.comparer.needsComparison = true
-		batch.Delete(makeStateKey(r.groupID, suffixCompared))
+		batch.Delete(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared))
 	}
 }
 
@@ -97,7 +75,7 @@ func (c *historyChecker) requestHistory(member *pb.Replica) {
 	r := c.replica
 	if poll := c.historyPoll; poll != nil && r.may(canRespond) && !poll.isAgreeing[member.ReplicaId] && r.host.peerTable.isMemberLive(member) {
 		r.send(member.ReplicaId, &pb.Message{
-			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.index, LogTerm: r.applied.term,
+			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.Index, LogTerm: r.applied.Term,
 		})
 	}
 }
@@ -106,10 +84,10 @@ func (c *historyChecker) requestHistory(member *pb.Replica) {
 func (c *historyChecker) handleHistoryRequest(request *pb.Message) {
 	r := c.replica
 	index := request.Index
-	if !r.log.contains(logPosition{index, request.LogTerm}) {
-		index = min(max(index, r.log.truncated.index), r.applied.index)
+	if !r.log.Contains(logstore.Position{Index: index, Term: request.LogTerm}) {
+		index = min(max(index, r.log.Truncated.Index), r.applied.Index)
 	}
-	r.send(request.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_HISTORY_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(index)})
+	r.send(request.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_HISTORY_RESPONSE, Nonce: request.Nonce, History: r.log.EncodePosition(index)})
 }
 
 func (c *historyChecker) handleHistoryResponse(response *pb.Message) {
@@ -136,12 +114,12 @@ func (c *historyChecker) compareHistories() {
 	r := c.replica
 	poll := c.historyPoll
 	for replicaID, response := range poll.pendingResponses {
-		switch position := decodePosition(response); {
-		case position.index > r.applied.index && !r.log.contains(position):
+		switch position := logstore.DecodePosition(response); {
+		case position.Index > r.applied.Index && !r.log.Contains(position):
 			continue
-		case position.index >= r.log.truncated.index:
-			poll.isAgreeing[replicaID] = r.log.getHistoryDigest(position.index) == response.HistoryDigest
-		case position.index < poll.startIndex:
+		case position.Index >= r.log.Truncated.Index:
+			poll.isAgreeing[replicaID] = r.log.HistoryDigest(position.Index) == response.HistoryDigest
+		case position.Index < poll.startIndex:
 			poll.isAgreeing[replicaID] = true // The voter needs a snapshot.
 		}
 		delete(poll.pendingResponses, replicaID)
@@ -158,6 +136,6 @@ func (c *historyChecker) compareHistories() {
 		r.publishStatus()
 	case isMajority(false):
 		c.startHistoryPoll() // It resumes if an operator keeps this history.
-		c.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", r.applied.index))
+		c.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", r.applied.Index))
 	}
 }

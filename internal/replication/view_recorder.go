@@ -46,7 +46,7 @@ func (v *viewRecorder) addView(r *replica) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.isStopped && r.may(canServe) && len(v.views) < cap(v.views) {
-		if view, err := r.host.openView(r.descriptor); err == nil {
+		if view, err := r.host.store.OpenView(r.descriptor); err == nil {
 			v.views <- view
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -67,10 +68,10 @@ type evidenceWrite struct {
 
 func (w *evidenceWrite) addRows(batch *Batch) {
 	if w.state != nil {
-		batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
+		batch.SetMessage([]byte{logstore.PrefixStore, logstore.KindEvidenceState}, w.state)
 	}
 	for storeID, counter := range w.peerCounters {
-		batch.setMessage(makeStoreRowKey(kindPeerCounter, storeID), counter)
+		batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindPeerCounter, storeID), counter)
 	}
 }
 
@@ -228,7 +229,7 @@ func (w *witness) checkDriveCounters() {
 	if h.config.DriveWitness == nil {
 		return
 	}
-	h.config.DriveWitness.ReadRecords(h.store.id, func(record []byte) {
+	h.config.DriveWitness.ReadRecords(h.store.ID(), func(record []byte) {
 		counter := &pb.SyncCounter{}
 		if err := counter.UnmarshalVT(record); err == nil {
 			h.inbox.postTask(func() { w.compareCounter(counter, "a data drive") })
@@ -250,7 +251,7 @@ func (w *witness) startDriveWrite() {
 	failStoreOnError(err)
 	e.isWritingDrive = true
 	h.goroutines.Go(func() {
-		h.config.DriveWitness.WriteRecord(h.store.id, record)
+		h.config.DriveWitness.WriteRecord(h.store.ID(), record)
 		h.inbox.postTask(func() { e.isWritingDrive = false })
 	})
 }

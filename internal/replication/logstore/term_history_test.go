@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"testing"
@@ -9,10 +9,10 @@ import (
 )
 
 // makeSingleTermLog returns a log with the entries 2 to 9 of term 2.
-func makeSingleTermLog() *raftLog {
-	log := newRaftLog(nil, 1, &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: initialHistoryDigest})
+func makeSingleTermLog() *Log {
+	log := NewLog(nil, 1, &pb.LogPosition{Index: 1, Term: 1, HistoryDigest: 1})
 	for index := uint64(2); index <= 9; index++ {
-		log.append([]*raftpb.Entry{{Index: &index, Term: new(uint64(2))}})
+		log.Append([]*raftpb.Entry{{Index: &index, Term: new(uint64(2))}})
 	}
 	return log
 }
@@ -20,15 +20,15 @@ func makeSingleTermLog() *raftLog {
 // Such a snapshot would replace the log by one that ends before the commit index.
 func TestPositionWithAnotherDigestInsideATermConflicts(t *testing.T) {
 	log := makeSingleTermLog()
-	position := log.encodePosition(6)
-	if err := log.compareTermHistory([]*pb.LogPosition{position}, 8); err != nil {
+	position := log.EncodePosition(6)
+	if err := log.CompareTermHistory([]*pb.LogPosition{position}, 8); err != nil {
 		t.Fatal(err)
 	}
 	position.HistoryDigest++
-	if log.compareTermHistory([]*pb.LogPosition{position}, 8) == nil {
+	if log.CompareTermHistory([]*pb.LogPosition{position}, 8) == nil {
 		t.Error("a committed entry with another history digest does not conflict")
 	}
-	if err := log.compareTermHistory([]*pb.LogPosition{position}, 5); err != nil {
+	if err := log.CompareTermHistory([]*pb.LogPosition{position}, 5); err != nil {
 		t.Errorf("an uncommitted entry conflicts: %v", err)
 	}
 }
@@ -39,10 +39,10 @@ func TestFullTermHistoryThatBeginsAfterTheLogConflicts(t *testing.T) {
 	for number := range uint64(maxTermHistoryPositions) {
 		positions = append(positions, &pb.LogPosition{Index: 100 + number, Term: 100 + number})
 	}
-	if log.compareTermHistory(positions, 9) == nil {
+	if log.CompareTermHistory(positions, 9) == nil {
 		t.Error("a history that has discarded the local terms does not conflict")
 	}
-	if err := log.compareTermHistory(positions[1:], 9); err != nil {
+	if err := log.CompareTermHistory(positions[1:], 9); err != nil {
 		t.Errorf("a shorter history, such as that of release 0.3.0, conflicts: %v", err)
 	}
 }

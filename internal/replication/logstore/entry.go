@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"cmp"
@@ -18,45 +18,45 @@ import (
 const (
 	// entryKindCommands has a body of application commands, each prefixed with its length.
 	entryKindCommands = 1
-	// entryKindHostCommand has a HostCommand as its body.
-	entryKindHostCommand = 2
+	// EntryKindHostCommand has a HostCommand as its body.
+	EntryKindHostCommand = 2
 	// entryKindTimedCommands has its estimated commit time, and then the body of entryKindCommands.
 	entryKindTimedCommands = 3
 	entryHeaderLength      = 9
 	entryTimeLength        = 8
 )
 
-func makeEntryHeader(kind byte, proposalID uint64, bodyLength int) []byte {
+func MakeEntryHeader(kind byte, proposalID uint64, bodyLength int) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, entryHeaderLength+bodyLength), kind), proposalID)
 }
 
-func getProposalID(data []byte) uint64 {
+func GetProposalID(data []byte) uint64 {
 	if len(data) < entryHeaderLength {
 		return 0
 	}
 	return binary.BigEndian.Uint64(data[1:])
 }
 
-// identifyEntry tells the entries of two leaders of one term apart. It is never 0, which in a message means unknown.
-func identifyEntry(data []byte) uint64 {
+// IdentifyEntry tells the entries of two leaders of one term apart. It is never 0, which in a message means unknown.
+func IdentifyEntry(data []byte) uint64 {
 	const anonymousEntryID = 1 // An election appends an entry without a proposal.
-	return cmp.Or(getProposalID(data), anonymousEntryID)
+	return cmp.Or(GetProposalID(data), anonymousEntryID)
 }
 
-// makeCommandsHeader returns the data of an entry before its commands. A timeMs of zero is omitted.
-func makeCommandsHeader(proposalID uint64, timeMs int64, commandsLength int) []byte {
+// MakeCommandsHeader returns the data of an entry before its commands. A timeMs of zero is omitted.
+func MakeCommandsHeader(proposalID uint64, timeMs int64, commandsLength int) []byte {
 	if timeMs == 0 {
-		return makeEntryHeader(entryKindCommands, proposalID, commandsLength)
+		return MakeEntryHeader(entryKindCommands, proposalID, commandsLength)
 	}
-	return binary.BigEndian.AppendUint64(makeEntryHeader(entryKindTimedCommands, proposalID, entryTimeLength+commandsLength), uint64(timeMs))
+	return binary.BigEndian.AppendUint64(MakeEntryHeader(entryKindTimedCommands, proposalID, entryTimeLength+commandsLength), uint64(timeMs))
 }
 
 func hasCommitTime(data []byte) bool {
 	return len(data) >= entryHeaderLength+entryTimeLength && data[0] == entryKindTimedCommands
 }
 
-// splitEntryData returns the entry's estimated commit time or zero, and what follows the header and that time.
-func splitEntryData(data []byte) (timeMs int64, body []byte) {
+// SplitEntryData returns the entry's estimated commit time or zero, and what follows the header and that time.
+func SplitEntryData(data []byte) (timeMs int64, body []byte) {
 	body = data[min(len(data), entryHeaderLength):]
 	if hasCommitTime(data) {
 		return int64(binary.BigEndian.Uint64(body)), body[entryTimeLength:]
@@ -64,13 +64,13 @@ func splitEntryData(data []byte) (timeMs int64, body []byte) {
 	return 0, body
 }
 
-// hasApplicationCommands reports whether entry is empty or holds only application commands.
-func hasApplicationCommands(entry *raftpb.Entry) bool {
+// HasApplicationCommands reports whether entry is empty or holds only application commands.
+func HasApplicationCommands(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal &&
 		(len(entry.Data) == 0 || hasCommitTime(entry.Data) || (len(entry.Data) >= entryHeaderLength && entry.Data[0] == entryKindCommands))
 }
 
-func decodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID uint64, err error) {
+func DecodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID uint64, err error) {
 	data := entry.Data
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		change := &raftpb.ConfChangeV2{}
@@ -79,24 +79,24 @@ func decodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID
 		}
 		data = change.Context
 	}
-	if len(data) < entryHeaderLength || data[0] != entryKindHostCommand {
+	if len(data) < entryHeaderLength || data[0] != EntryKindHostCommand {
 		return nil, 0, fmt.Errorf("entry %d has an unknown format", entry.GetIndex())
 	}
 	command = &pb.HostCommand{}
 	if err := release.CheckEncoding(command, data[entryHeaderLength:]); err != nil {
 		return nil, 0, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
 	}
-	return command, getProposalID(data), command.UnmarshalVT(data[entryHeaderLength:])
+	return command, GetProposalID(data), command.UnmarshalVT(data[entryHeaderLength:])
 }
 
-func appendField(data, field []byte) []byte {
+func AppendField(data, field []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
 }
 
 var errTruncatedField = errors.New("length prefix exceeds the data")
 
-// cutField splits off the first length-prefixed field of data, without copying it.
-func cutField(data []byte) (field, remainder []byte, err error) {
+// CutField splits off the first length-prefixed field of data, without copying it.
+func CutField(data []byte) (field, remainder []byte, err error) {
 	length, prefixLength := binary.Uvarint(data)
 	if prefixLength <= 0 || length > uint64(len(data)-prefixLength) {
 		return nil, nil, errTruncatedField

@@ -1,9 +1,10 @@
-package replication
+package logstore
 
 import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/pebblestore"
 )
 
 const obsoleteEntryCount = 50_000
@@ -25,7 +28,7 @@ type skipFixture struct {
 
 func runWithSkipFixture(t *testing.T, test func(*skipFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		database, err := pebble.Open("", MakeDatabaseOptions(Config{FS: vfs.NewMem(), CacheBytes: 64 << 20, MemTableBytes: 32 << 20}))
+		database, err := pebble.Open("", pebblestore.MakeOptions(pebblestore.Config{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), CacheBytes: 64 << 20, MemTableBytes: 32 << 20}))
 		f := &skipFixture{T: t, database: database, budget: newSkipBudget()}
 		f.requireSuccess(err)
 		defer database.Close()
@@ -62,7 +65,7 @@ func (f *skipFixture) writeRows(count int, write func(batch *Batch, index int)) 
 	for index := range count {
 		write(batch, index)
 	}
-	batch.closeIterators()
+	batch.CloseIterators()
 	f.requireSuccess(batch.writes.Commit(pebble.NoSync))
 }
 

@@ -1,7 +1,9 @@
-package replication
+package logstore
 
 import (
 	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // View is a point-in-time state of one replica: its descriptor and the rows that belong to that
@@ -24,7 +26,7 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 
 // GetLocal is Get for a group-local row.
 func (v *View) GetLocal(key []byte) (value []byte, found bool, err error) {
-	return v.Get(makeLocalRowKey(v.descriptor.GroupId, key))
+	return v.Get(MakeLocalRowKey(v.descriptor.GroupId, key))
 }
 
 // NewIterator returns an iterator over the rows in span, which must be closed before the view.
@@ -79,13 +81,17 @@ func scanSpan(newIterator iteratorFactory, span Span, visit func(key, value []by
 }
 
 func scanLocalRows(newIterator iteratorFactory, groupID uint64, prefix []byte, visit func(key, value []byte) error) error {
-	return scanSpan(newIterator, makePrefixSpan(makeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
-		return visit(key[groupPrefixLength:], value)
+	return scanSpan(newIterator, MakePrefixSpan(MakeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
+		return visit(key[GroupPrefixLength:], value)
 	})
 }
 
-// listDataSpans returns, in key order, the spans of the group-local rows and rows of descriptor.
-func (h *Host) listDataSpans(descriptor *Descriptor) []Span {
-	localRows := makeGroupSpan(prefixLocalRow, descriptor.GroupId)
-	return append([]Span{localRows}, h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey)...)
+// LoadAppliedPosition returns the position of the last entry that the view's rows include.
+func (v *View) LoadAppliedPosition() (*pb.LogPosition, error) {
+	value, _, err := v.Get(MakeStateKey(v.descriptor.GroupId, SuffixApplied))
+	if err != nil {
+		return nil, err
+	}
+	position := &pb.LogPosition{}
+	return position, position.UnmarshalVT(value)
 }

@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"bytes"
@@ -45,7 +45,7 @@ func (b *skipBudget) charge(skipCount int) {
 	}
 }
 
-// runFlushes flushes database whenever the budget is spent, until ctx ends or a flush cannot start.
+// RunFlushes flushes database whenever the budget is spent, until ctx ends or a flush cannot start.
 func (b *skipBudget) runFlushes(ctx context.Context, database *pebble.DB) error {
 	for timing.Sleep(ctx, minFlushInterval) {
 		for b.skipCount.Load() < skipCountPerFlush {

@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"cmp"
@@ -44,30 +44,30 @@ type entryStart struct {
 }
 
 // GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
-func GetLocalRowSpan() Span { return makePrefixSpan([]byte{prefixLocalRow}) }
+func GetLocalRowSpan() Span { return MakePrefixSpan([]byte{PrefixLocalRow}) }
 
 // IsLocalRow reports whether a portable key is that of a group-local row.
-func IsLocalRow(key []byte) bool { return key[0] == prefixLocalRow }
+func IsLocalRow(key []byte) bool { return key[0] == PrefixLocalRow }
 
 func makePortableKey(storeKey []byte) []byte {
 	if !IsLocalRow(storeKey) {
 		return storeKey
 	}
-	return append([]byte{prefixLocalRow}, storeKey[groupPrefixLength:]...)
+	return append([]byte{PrefixLocalRow}, storeKey[GroupPrefixLength:]...)
 }
 
-func makeStoreKey(groupID uint64, portableKey []byte) []byte {
+func MakeStoreKey(groupID uint64, portableKey []byte) []byte {
 	if !IsLocalRow(portableKey) {
 		return portableKey
 	}
-	return makeLocalRowKey(groupID, portableKey[1:])
+	return MakeLocalRowKey(groupID, portableKey[1:])
 }
 
-// iterateChanges yields the writes of the batch in order. An error fails its commit.
-func (b *Batch) iterateChanges(yield func(Change) bool) { b.readChanges(b.entryStarts, yield) }
+// IterateChanges yields the writes of the batch in order. An error fails its commit.
+func (b *Batch) IterateChanges(yield func(Change) bool) { b.readChanges(b.entryStarts, yield) }
 
-// iterateEntryChanges is iterateChanges for the writes of the current entry.
-func (b *Batch) iterateEntryChanges(yield func(Change) bool) {
+// IterateEntryChanges is IterateChanges for the writes of the current entry.
+func (b *Batch) IterateEntryChanges(yield func(Change) bool) {
 	b.readChanges(b.entryStarts[len(b.entryStarts)-1:], yield)
 }
 
@@ -104,7 +104,7 @@ func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err 
 // ReadChangeDigest is ReadPosition with the change digest at the applied index.
 func (v *View) ReadChangeDigest() (descriptor *Descriptor, digest ChangeDigest, err error) {
 	readState := func(suffix byte, message rpc.Message) error {
-		value, found, err := v.Get(makeStateKey(v.descriptor.GroupId, suffix))
+		value, found, err := v.Get(MakeStateKey(v.descriptor.GroupId, suffix))
 		if !found {
 			return cmp.Or(err, ErrGroupNotFound)
 		}
@@ -112,14 +112,22 @@ func (v *View) ReadChangeDigest() (descriptor *Descriptor, digest ChangeDigest, 
 	}
 	descriptor = &Descriptor{}
 	applied := &pb.LogPosition{}
-	err = errors.Join(readState(suffixDescriptor, descriptor), readState(suffixApplied, applied))
+	err = errors.Join(readState(SuffixDescriptor, descriptor), readState(SuffixApplied, applied))
 	return descriptor, ChangeDigest{Index: applied.Index, Value: applied.ChangeDigest}, err
 }
 
 // ScanPortable is Scan with the keys of a Change. A span of group-local rows extends to the last of them.
 func (v *View) ScanPortable(span Span, visit func(key, value []byte) error) error {
 	if groupID := v.descriptor.GroupId; IsLocalRow(span.Start) {
-		span = Span{Start: makeStoreKey(groupID, span.Start), End: makeGroupSpan(prefixLocalRow, groupID).End}
+		span = Span{Start: MakeStoreKey(groupID, span.Start), End: MakeGroupSpan(PrefixLocalRow, groupID).End}
 	}
 	return v.Scan(span, func(key, value []byte) error { return visit(makePortableKey(key), value) })
 }
+
+// ChangeDigest is a hash chain over the changes that StateMachine.Apply has made in the entries up to Index.
+//
+// Replicas whose rows differ can compute different changes from one entry, and later entries can make their rows
+// equal again. Their change digests differ from then on. It is stored with the applied position, so snapshots carry it,
+// and the children of a split continue it. In a group that a release before 0.5.0 has created, Value is zero until
+// the first marker.
+type ChangeDigest struct{ Index, Value uint64 }

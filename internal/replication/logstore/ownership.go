@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"errors"
@@ -22,8 +22,8 @@ type Owner struct {
 }
 
 // checkOwnership returns ErrForeignStore unless identity, the row at key, matches the configuration.
-func (s *store) checkOwnership(key []byte, identity *pb.StoreIdentity) error {
-	owner, nodeID := s.config.Owner, s.config.Transport.NodeID()
+func (s *Store) checkOwnership(key []byte, identity *pb.StoreIdentity) error {
+	owner, nodeID := s.config.Owner, s.config.NodeID
 	switch isLegacy := identity.ApplicationName == ""; {
 	case identity.NodeId != nodeID:
 		return fmt.Errorf("%w: it belongs to node %d, not to node %d", ErrForeignStore, identity.NodeId, nodeID)
@@ -41,10 +41,10 @@ func (s *store) checkOwnership(key []byte, identity *pb.StoreIdentity) error {
 }
 
 // adoptLegacyStore records the cluster ID in the identity, the descriptors and the tombstones, atomically.
-func (s *store) adoptLegacyStore(identityKey []byte, identity *pb.StoreIdentity) error {
+func (s *Store) adoptLegacyStore(identityKey []byte, identity *pb.StoreIdentity) error {
 	descriptors := map[string]*Descriptor{}
-	err := scanSpan(s.newIterator, Span{Start: []byte{prefixTombstone}, End: []byte{prefixState + 1}}, func(key, value []byte) error {
-		if key[0] == prefixState && key[groupPrefixLength] != suffixDescriptor {
+	err := s.Scan(Span{Start: []byte{PrefixTombstone}, End: []byte{PrefixState + 1}}, func(key, value []byte) error {
+		if key[0] == PrefixState && key[GroupPrefixLength] != SuffixDescriptor {
 			return nil
 		}
 		descriptor := &Descriptor{}
@@ -60,29 +60,14 @@ func (s *store) adoptLegacyStore(identityKey []byte, identity *pb.StoreIdentity)
 	if err != nil {
 		return err
 	}
-	batch := newBatch(s.database, nil)
+	batch := s.NewBatch(nil)
 	for key, descriptor := range descriptors {
 		descriptor.ClusterId = s.config.Owner.ClusterID
-		batch.setMessage([]byte(key), descriptor)
+		batch.SetMessage([]byte(key), descriptor)
 	}
 	identity.FormatVersion = storeFormatVersion
 	identity.ClusterId = s.config.Owner.ClusterID
 	identity.ApplicationName = s.config.Name
-	batch.setMessage(identityKey, identity)
-	return s.commit(batch, pebble.Sync)
-}
-
-// checkSender returns an error unless sender speaks this protocol and belongs to this cluster.
-func (h *Host) checkSender(sender *pb.Sender) error {
-	if version := sender.GetProtocolVersion(); version != protocolVersion {
-		return fmt.Errorf("replication protocol version %d, expected %d", version, protocolVersion)
-	}
-	return h.checkClusterID("sender", sender.ClusterId)
-}
-
-func (h *Host) checkClusterID(subject string, clusterID uint64) error {
-	if expected := h.config.Owner.ClusterID; clusterID != expected {
-		return fmt.Errorf("the %s belongs to cluster %016x, expected %016x", subject, clusterID, expected)
-	}
-	return nil
+	batch.SetMessage(identityKey, identity)
+	return s.Commit(batch, pebble.Sync)
 }

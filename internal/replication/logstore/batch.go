@@ -1,4 +1,4 @@
-package replication
+package logstore
 
 import (
 	"bytes"
@@ -39,6 +39,9 @@ func newBatch(database *pebble.DB, descriptor *Descriptor) *Batch {
 // Descriptor returns the group's descriptor at the current command.
 func (b *Batch) Descriptor() *Descriptor { return b.descriptor }
 
+// SetDescriptor is for a host command that changes the descriptor.
+func (b *Batch) SetDescriptor(descriptor *Descriptor) { b.descriptor = descriptor }
+
 // Index returns the log index of the current command. Several commands can share one index.
 func (b *Batch) Index() uint64 { return b.index }
 
@@ -57,7 +60,7 @@ func (b *Batch) Delete(key []byte) { b.recordError(b.writes.Delete(key, nil)) }
 func (b *Batch) DeleteSpan(span Span) { b.recordError(b.writes.DeleteRange(span.Start, span.End, nil)) }
 
 // SetLocal writes a group-local row.
-func (b *Batch) SetLocal(key, value []byte) { b.Set(makeLocalRowKey(b.descriptor.GroupId, key), value) }
+func (b *Batch) SetLocal(key, value []byte) { b.Set(MakeLocalRowKey(b.descriptor.GroupId, key), value) }
 
 // Get returns a copy of the row at key. It uses an iterator, because Pebble's Get would not report the
 // entries that it skips.
@@ -90,7 +93,7 @@ func (b *Batch) PeekCommitted(key []byte) (value []byte, found bool, err error) 
 
 // GetLocal is Get for a group-local row.
 func (b *Batch) GetLocal(key []byte) (value []byte, found bool, err error) {
-	return b.Get(makeLocalRowKey(b.descriptor.GroupId, key))
+	return b.Get(MakeLocalRowKey(b.descriptor.GroupId, key))
 }
 
 // NewIterator returns an iterator over the rows in span. It does not see later writes, and must be
@@ -116,9 +119,9 @@ func (b *Batch) buildIndex() {
 	b.writes = indexed
 }
 
-// closeIterators releases what Get and PeekCommitted have opened, and may be repeated. Close only repeats
+// CloseIterators releases what Get and PeekCommitted have opened, and may be repeated. Close only repeats
 // a read error, which the failed read has returned.
-func (b *Batch) closeIterators() {
+func (b *Batch) CloseIterators() {
 	if b.currentRows != nil {
 		_ = b.currentRows.Close()
 		b.currentRows = nil
@@ -130,8 +133,8 @@ func (b *Batch) closeIterators() {
 	}
 }
 
-// setMessage writes the encoding of message straight into the batch.
-func (b *Batch) setMessage(key []byte, message sizedMessage) {
+// SetMessage writes the encoding of message straight into the batch.
+func (b *Batch) SetMessage(key []byte, message Message) {
 	operation := b.writes.SetDeferred(len(key), message.SizeVT())
 	copy(operation.Key, key)
 	_, err := message.MarshalToSizedBufferVT(operation.Value)
@@ -139,14 +142,14 @@ func (b *Batch) setMessage(key []byte, message sizedMessage) {
 	b.recordError(operation.Finish())
 }
 
-type sizedMessage interface {
+type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// clearSpan deletes the committed rows in span. It avoids range tombstones for small spans, because
+// ClearSpan deletes the committed rows in span. It avoids range tombstones for small spans, because
 // every one of them makes the next read rebuild the memtable's tombstone fragments.
-func (b *Batch) clearSpan(span Span) {
+func (b *Batch) ClearSpan(span Span) {
 	const maxPointDeletes = 256
 	iterator, err := openIterator(b.database, span.makeIterOptions(), b.skips)
 	if err != nil {
@@ -168,4 +171,36 @@ func (b *Batch) recordError(err error) {
 	if b.writeError == nil {
 		b.writeError = err
 	}
+}
+
+// RecordOutcome keeps a digest of the current command's result, for CrossChecker.CheckOutcome on the proposer.
+func (b *Batch) RecordOutcome(digest uint64) { b.outcomes = append(b.outcomes, digest) }
+
+// BeginEntry precedes the commands of the entry at index. timeMs is its Change.TimeMs.
+func (b *Batch) BeginEntry(index uint64, timeMs int64, isProposer bool) {
+	b.index, b.isProposer = index, isProposer
+	b.entryStarts = append(b.entryStarts, entryStart{offset: b.writes.Len(), timeMs: timeMs})
+}
+
+// SetEntryDigests sets Change.Entry for the writes of the current entry.
+func (b *Batch) SetEntryDigests(digests EntryDigests) {
+	b.entryStarts[len(b.entryStarts)-1].digests = digests
+}
+
+// EndEntries follows the last entry. Later writes have its time, and no digests.
+func (b *Batch) EndEntries() {
+	b.entryStarts = append(b.entryStarts, entryStart{offset: b.writes.Len(), timeMs: b.entryStarts[len(b.entryStarts)-1].timeMs})
+}
+
+// TakeOutcomes returns what RecordOutcome has received since the last call.
+func (b *Batch) TakeOutcomes() []uint64 {
+	outcomes := b.outcomes
+	b.outcomes = nil
+	return outcomes
+}
+
+// Discard releases a batch that is not committed.
+func (b *Batch) Discard() error {
+	b.CloseIterators()
+	return b.writes.Close()
 }

@@ -1,13 +1,16 @@
-package replication
+package logstore
 
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/pebblestore"
 )
 
 func TestLookupsUseFiltersOnlyIfTheyFitInTheCache(t *testing.T) {
@@ -18,7 +21,7 @@ func TestLookupsUseFiltersOnlyIfTheyFitInTheCache(t *testing.T) {
 		"they do not fit": {128 << 10, 2 * unfilteredLookupBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			database, err := pebble.Open("", MakeDatabaseOptions(Config{FS: vfs.NewMem(), CacheBytes: test.cacheBytes, MemTableBytes: memTableBytes}))
+			database, err := pebble.Open("", pebblestore.MakeOptions(pebblestore.Config{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), CacheBytes: test.cacheBytes, MemTableBytes: memTableBytes}))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -38,7 +41,7 @@ func TestLookupsUseFiltersOnlyIfTheyFitInTheCache(t *testing.T) {
 				}
 				statistics := batch.committedRows.Stats().InternalStats
 				readBytes += statistics.BlockBytes - statistics.BlockBytesInCache
-				batch.closeIterators()
+				batch.CloseIterators()
 			}
 			if actual := int64(readBytes / lookupCount); actual > test.maxBytesPerLookup {
 				t.Errorf("a lookup read %d bytes, expected at most %d", actual, test.maxBytesPerLookup)
