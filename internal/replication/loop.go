@@ -53,6 +53,8 @@ type eventLoop struct {
 	busyReplicaCount int
 	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
 	commitLatency time.Duration
+	// hasDeadSite is as of the last tick. Every quorum then needs other leaders, so they must not hold their output.
+	hasDeadSite   bool
 	requestBatch  []request
 	catchUpBudget catchUpBudget
 }
@@ -129,7 +131,7 @@ func (l *eventLoop) runEventLoop() {
 			interval := l.computeBatchInterval()
 			batchTimer.Reset(interval)
 			l.processReplicas()
-			isHoldingOutput = interval >= minSharedRoundInterval
+			isHoldingOutput = interval >= minSharedRoundInterval && !l.hasDeadSite
 			if syncDelay := h.logWriter.computeSyncDelay(interval); isHoldingOutput && syncDelay > 0 {
 				h.sender.sendEnvelopes()
 				syncTimer.Reset(syncDelay)
@@ -188,6 +190,7 @@ func (l *eventLoop) handleTick() {
 		}
 	}
 	h.peerTable.expirePeers()
+	l.hasDeadSite = liveness.HasDeadSite(h.peerTable.listLivenessPeers())
 	h.witness.tickEvidence()
 	h.detectSlowness()
 	h.router.expireEarlyMessages()

@@ -6,7 +6,10 @@
 // that was paused or starved of CPU does not suspect its peers. No type is safe for concurrent use.
 package liveness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// TickInterval is the duration of the ticks that the parameters named tick count.
@@ -69,6 +72,13 @@ func (p *Peer) SetSite(site uint32) {
 // IsInSiteOf reports whether both peers are known to be in the same site.
 func (p *Peer) IsInSiteOf(other *Peer) bool {
 	return p.hasSite && other.hasSite && p.site == other.site
+}
+
+// HasDeadSite reports whether a site has some of peers, and none that is live.
+func HasDeadSite(peers []*Peer) bool {
+	return slices.ContainsFunc(peers, func(p *Peer) bool {
+		return p.hasSite && !slices.ContainsFunc(peers, func(other *Peer) bool { return other.isLive && other.IsInSiteOf(p) })
+	})
 }
 
 // RecordEnvelope ends the peer's silence and answers its ping. It is called for every envelope.
