@@ -107,6 +107,7 @@ func (s *envelopeSender) sendEnvelope(p *peer) {
 		p.WriteLatencyFields(p.outbox.Liveness, time.Since(h.startTime), &h.slowness)
 	}
 	p.lastSendTime = time.Now()
+	p.outbox.SendTimeNanoseconds = int64(p.lastSendTime.Sub(h.startTime))
 	p.awaitsAcknowledgment = false
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.resumption.discloseSyncCount(p)

@@ -61,6 +61,7 @@ type Host struct {
 	replicaTable           replicaTable
 	livenessPayload        atomic.Pointer[[]byte]
 	hasContradictedReplica atomic.Bool
+	isSlow                 atomic.Bool
 	outcomes               outcomeTable
 
 	loopState

@@ -197,6 +197,7 @@ func (l *leaderState) isEligibleSuccessor(member *pb.Replica) bool {
 func (l *leaderState) chooseSuccessor() (successor *pb.Replica) {
 	r := l.replica
 	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !l.isEligibleSuccessor(member) })
+	l.orderSuccessorsOfSlowStore(members)
 	for i := range members {
 		member := members[(r.groupID+uint64(i))%uint64(len(members))]
 		follower := l.getFollower(member.ReplicaId)

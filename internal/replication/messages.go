@@ -272,14 +272,14 @@ func (m *messageRouter) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 		h.resumption.refuseEnvelope(p, envelope)
 		return
 	}
-	h.slowness.RecordEnvelope(time.Since(h.startTime))
+	p.RecordDelay(time.Duration(envelope.SendTimeNanoseconds), time.Since(h.startTime), &h.slowness)
 	if envelope.IsPing {
 		h.sender.markUrgentOutput(p)
 	}
 	if heartbeat := envelope.Liveness; heartbeat != nil {
 		p.declinesLeadership = heartbeat.DeclinesLeadership
 		p.payload = heartbeat.Payload
-		p.ReadLatencyFields(heartbeat, time.Since(h.startTime), &h.slowness)
+		p.ReadLatencyFields(heartbeat, time.Since(h.startTime))
 		h.witness.handleEvidence(p, heartbeat.Evidence)
 		if heartbeat.IsSubscribed {
 			p.RecordRemoteSubscription(h.tickCount)

@@ -1,30 +1,67 @@
 package replication
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
 
 // syncSampleTicks is how long a finished sync represents the disk.
 const syncSampleTicks = 3
 
-// SuppressLeaderTransfer suspends the hand-off of a slow store for five seconds. The application calls it
-// while requests overload the store, because they would overload the next leader too.
+// SuppressLeaderTransfer keeps a slow store from handing off for five seconds, unless it stalls often. The application
+// calls it while requests overload the store, because they would overload the next leader too.
 func (h *Host) SuppressLeaderTransfer() {
 	h.inbox.postTask(func() { h.slowness.Suppress(h.tickCount) })
 }
 
+// IsSlow reports whether the store is much slower than its peers, as of the last tick.
+func (h *Host) IsSlow() bool { return h.isSlow.Load() }
+
 // declinesLeadership reports whether the store hands its leaderships off and accepts no transfer.
 func (h *Host) declinesLeadership() bool { return h.isDraining || h.slowness.IsSlow(h.tickCount) }
 
-// detectSlowness starts the hand-off when the store becomes slow.
+// detectSlowness tells the peers when the store becomes slow. tickLeader then transfers the groups that are awake.
+// A quiescent group stays until it gets a request, so thousands of idle ranges cause no elections.
 func (h *Host) detectSlowness() {
 	wasDeclining := h.declinesLeadership()
+	h.slowness.ToleratesJitter = h.config.DisablesEarlyFailover
 	h.slowness.Update(h.tickCount, h.logWriter.estimateSyncDuration(), h.peerTable.listLivenessPeers())
+	h.isSlow.Store(h.slowness.IsSlow(h.tickCount))
 	if !wasDeclining && h.declinesLeadership() {
 		h.config.Logger.Warn("store is slow; handing off its leaderships",
 			"latency", h.slowness.Latency(), "jitter", h.slowness.Jitter(), "median_peer_latency", h.slowness.MedianPeerLatency())
 		h.metrics.slowPeriods.Inc()
 		h.sender.sendLivenessHeartbeats()
-		h.drainLeaderships()
 	}
+}
+
+// orderSuccessorsOfSlowStore reorders members if the store is slow. Stores with less than half of its jitter
+// come first. Among them, all groups prefer the same store that leads nothing, if possible in this site,
+// because each further leader adds Raft rounds to the whole cell.
+func (l *leaderState) orderSuccessorsOfSlowStore(members []*pb.Replica) {
+	r := l.replica
+	h := r.host
+	if h.isDraining || !h.declinesLeadership() {
+		return
+	}
+	const otherSiteRank, leaderRank, jitterRank = 1 << 32, 1 << 33, 1 << 34
+	ownSite := r.descriptor.FindReplica(r.id).Site
+	computeRank := func(member *pb.Replica) uint64 {
+		switch p := h.peerTable.peers[member.NodeId]; {
+		case p.Jitter() > h.slowness.Jitter()/2:
+			return jitterRank
+		case p.IsMonitored():
+			return leaderRank
+		case member.Site != ownSite:
+			return otherSiteRank + uint64(member.NodeId-h.nodeID)
+		default:
+			return uint64(member.NodeId - h.nodeID)
+		}
+	}
+	slices.SortStableFunc(members, func(a, b *pb.Replica) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 }
 
 // estimateSyncDuration returns the longer of the unfinished log sync and a recent one, or zero if the log is idle.

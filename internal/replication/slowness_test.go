@@ -87,3 +87,16 @@ func TestStarvedLeaderHandsOffToAStoreThatIsNotStarved(t *testing.T) {
 		}
 	})
 }
+
+// The nodes 1, 4 and 7 are in one site.
+func TestLeaderWithAModeratelySlowDiskHandsOffWithinItsSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.setFaultHook(func(nodeID uint32, point fault.Point) {
+			if point == replication.PointLogAfterSync && (nodeID == 1 || nodeID == 4) {
+				time.Sleep(2 * siteRoundTrip)
+			}
+		})
+		c.writeFor(2 * time.Second)
+		requireEqual(t, "leader", c.FindLeader(rootGroupID), 7)
+	})
+}

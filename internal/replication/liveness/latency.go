@@ -11,23 +11,27 @@ const (
 	peakDecayDivisor = 128
 	// A base and a peak of maxPeakRoundTrip already give a ping timeout above TimeoutTicks.
 	maxPeakRoundTrip = TimeoutTicks * TickInterval / 2
-	// The jitter averages about jitterSampleCount heartbeats, which take 6 s. One stall, of any length,
-	// adds one sample of at most maxJitterSample, because the heartbeats that it delays arrive together.
-	jitterSampleCount = 32
-	maxJitterSample   = 250 * time.Millisecond
-	// The base round trip follows a lasting increase over about baseDriftDivisor heartbeats.
+	// The base round trip follows a lasting increase over about baseDriftDivisor heartbeats, of
+	// which each counts for at most maxBaseExcess.
 	baseDriftDivisor = 16
+	maxBaseExcess    = 250 * time.Millisecond
 )
 
 // latencyState holds the measurements of one peer. A time is the uptime of the host that read it.
 type latencyState struct {
 	roundTrip time.Duration
 	// peakRoundTrip is the decaying maximum of the round trips of heartbeats and pings.
-	peakRoundTrip   time.Duration
-	reportedLatency time.Duration
-	// jitter is the average time by which the round trips exceed baseRoundTrip, their recent minimum.
-	jitter, baseRoundTrip time.Duration
-	reportedJitter        time.Duration
+	peakRoundTrip time.Duration
+	// medianPeakRoundTrip is the median of peakRoundTrip over all live peers.
+	medianPeakRoundTrip time.Duration
+	reportedLatency     time.Duration
+	// baseRoundTrip is the recent minimum of the round trips.
+	baseRoundTrip time.Duration
+	// lastDelay is the one-way delay of the last envelope, and includes the offset between the two clocks.
+	// It is valid if hasSendTimes is set. Releases before 0.5.0 send none, and define the jitter otherwise.
+	lastDelay      time.Duration
+	hasSendTimes   bool
+	reportedJitter time.Duration
 	// The peer sent its last heartbeat at remoteSendTime, and it arrived at localReceiveTime.
 	remoteSendTime, localReceiveTime time.Duration
 }
@@ -42,8 +46,8 @@ func (p *Peer) WriteLatencyFields(heartbeat *pb.Liveness, uptime time.Duration, 
 	}
 }
 
-// ReadLatencyFields takes the measurements from a heartbeat of the peer that arrived at uptime, at the store of local.
-func (p *Peer) ReadLatencyFields(heartbeat *pb.Liveness, uptime time.Duration, local *SlownessDetector) {
+// ReadLatencyFields takes the measurements from a heartbeat of the peer that arrived at uptime.
+func (p *Peer) ReadLatencyFields(heartbeat *pb.Liveness, uptime time.Duration) {
 	p.reportedLatency = time.Duration(heartbeat.LatencyNanoseconds)
 	p.reportedJitter = time.Duration(heartbeat.JitterNanoseconds)
 	isInBurst := uptime-p.localReceiveTime < PingTickInterval
@@ -55,21 +59,32 @@ func (p *Peer) ReadLatencyFields(heartbeat *pb.Liveness, uptime time.Duration, l
 		p.peakRoundTrip -= p.peakRoundTrip / peakDecayDivisor
 		p.raisePeakRoundTrip(p.roundTrip)
 		if !isInBurst || p.baseRoundTrip == 0 {
-			p.updateJitter(local.findInputGap(uptime))
+			p.updateBaseRoundTrip()
 		}
 	}
 }
 
-// updateJitter counts a delay only as far as no peer was heard during inputGap. A lost packet delays
-// one connection, and mostly those of a leader, so it would otherwise depose every leader in turn.
-func (p *Peer) updateJitter(inputGap time.Duration) {
+func (p *Peer) updateBaseRoundTrip() {
 	if p.baseRoundTrip == 0 || p.roundTrip < p.baseRoundTrip {
 		p.baseRoundTrip = p.roundTrip
 	}
-	excess := min(p.roundTrip-p.baseRoundTrip, maxJitterSample)
-	p.baseRoundTrip += excess / baseDriftDivisor
-	p.jitter += (min(excess, inputGap) - p.jitter) / jitterSampleCount
+	p.baseRoundTrip += min(p.roundTrip-p.baseRoundTrip, maxBaseExcess) / baseDriftDivisor
 }
+
+// RecordDelay is called for every envelope, which the peer sent at its sendTime and the store of local handles
+// at uptime. The envelope was due after the delay of the previous one, so a lasting delay is no stall.
+func (p *Peer) RecordDelay(sendTime, uptime time.Duration, local *SlownessDetector) {
+	dueTime := uptime
+	if p.hasSendTimes {
+		dueTime = sendTime + p.lastDelay
+	}
+	local.stalls.recordEnvelope(p, dueTime, uptime)
+	p.lastDelay = uptime - sendTime
+	p.hasSendTimes = sendTime != 0
+}
+
+// Jitter returns the peer's last report of SlownessDetector.Jitter.
+func (p *Peer) Jitter() time.Duration { return p.reportedJitter }
 
 // ResponseTime returns the last round trip to the peer plus the latency that it reports for itself.
 func (p *Peer) ResponseTime() time.Duration { return p.roundTrip + p.reportedLatency }

@@ -17,7 +17,7 @@ func (f fakeTransport) IsRefusingConnections(uint32) bool { return f.isRefusing 
 func newLivePeer(roundTrip, reportedLatency time.Duration) *Peer {
 	p := NewPeer(1, fakeTransport{})
 	p.MarkLive(0)
-	p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(reportedLatency), EchoTimeNanoseconds: int64(time.Second)}, time.Second+roundTrip, &SlownessDetector{})
+	p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(reportedLatency), EchoTimeNanoseconds: int64(time.Second)}, time.Second+roundTrip)
 	return &p
 }
 
@@ -68,9 +68,9 @@ func TestRoundTripExcludesClockOffsetAndHoldTime(t *testing.T) {
 	local, remote := newLivePeer(0, 0), newLivePeer(0, 0)
 	var request, response pb.Liveness
 	remote.WriteLatencyFields(&request, time.Second, &SlownessDetector{})
-	local.ReadLatencyFields(&request, time.Hour, &SlownessDetector{})
+	local.ReadLatencyFields(&request, time.Hour)
 	local.WriteLatencyFields(&response, time.Hour+150*time.Millisecond, &SlownessDetector{latency: 3 * time.Millisecond})
-	remote.ReadLatencyFields(&response, time.Second+170*time.Millisecond, &SlownessDetector{})
+	remote.ReadLatencyFields(&response, time.Second+170*time.Millisecond)
 	if actual := remote.ResponseTime(); actual != 23*time.Millisecond {
 		t.Errorf("the response time is %v, expected a round trip of 20 ms plus a latency of 3 ms", actual)
 	}
@@ -160,10 +160,26 @@ func TestSlownessIsRelativeToTheLivePeers(t *testing.T) {
 	}
 }
 
+func TestSuppressionDoesNotKeepAStarvedLeader(t *testing.T) {
+	peers := []*Peer{newLivePeer(20*time.Millisecond, 0)}
+	peers[0].hasSendTimes = true
+	for stallTimePerTick, expected := range map[time.Duration]bool{10 * time.Millisecond: false, maxStallSample: true} {
+		var detector SlownessDetector
+		for tick := range uint64(20) {
+			detector.Suppress(tick)
+			detector.stalls.stallTime = stallTimePerTick
+			detector.Update(tick, 0, peers)
+		}
+		if actual := detector.IsSlow(20); actual != expected {
+			t.Errorf("IsSlow is %v after stalls of %v per tick, expected %v", actual, stallTimePerTick, expected)
+		}
+	}
+}
+
 func TestEchoOfAnEarlierRunIsNoMeasurement(t *testing.T) {
 	p := newLivePeer(70*time.Millisecond, 0)
 	expected := p.computePingTimeout()
-	p.ReadLatencyFields(&pb.Liveness{EchoTimeNanoseconds: int64(time.Hour)}, 2*time.Second, &SlownessDetector{})
+	p.ReadLatencyFields(&pb.Liveness{EchoTimeNanoseconds: int64(time.Hour)}, 2*time.Second)
 	if actual := p.computePingTimeout(); actual != expected {
 		t.Errorf("the ping timeout is %v, expected %v", actual, expected)
 	}
@@ -181,4 +197,72 @@ func TestPingJustBeforeATickIsNotOverdueWithinItsRoundTrip(t *testing.T) {
 			t.Error("the peer is suspected 21 ms after a ping, with a round trip of 22 ms")
 		}
 	})
+}
+
+func TestOnlyRepeatedStallsOfAllInputMakeAStoreSlow(t *testing.T) {
+	const ms = time.Millisecond
+	stallRepeatedly := func(sendTime time.Duration) time.Duration { return max(0, 40*ms-sendTime%(100*ms)) }
+	for name, test := range map[string]struct {
+		computeDelay     func(sendTime time.Duration) time.Duration
+		delayedPeerCount int
+		reportedJitter   time.Duration
+		expected         bool
+	}{
+		"repeated stalls":     {stallRepeatedly, 3, 0, true},
+		"stalls of two peers": {stallRepeatedly, 2, 0, false},
+		"starved cluster":     {stallRepeatedly, 3, 11 * ms, false},
+		"one long stall":      {func(sendTime time.Duration) time.Duration { return max(0, 700*ms-sendTime) }, 3, 0, false},
+		"lasting delay":       {func(time.Duration) time.Duration { return 300 * ms }, 3, 0, false},
+	} {
+		var detector SlownessDetector
+		peers := []*Peer{newLivePeer(ms, ms), newLivePeer(ms, ms), newLivePeer(ms, ms)}
+		sendTimes := make([]time.Duration, len(peers))
+		// Each peer sends an envelope every 10 ms. The delays begin after one second, and last for another.
+		for uptime := ms; uptime < 2*time.Second; uptime += ms {
+			for i, p := range peers {
+				p.reportedJitter = test.reportedJitter
+				for ; sendTimes[i] <= uptime; sendTimes[i] += 10 * ms {
+					if i < test.delayedPeerCount && sendTimes[i] >= time.Second && sendTimes[i]+test.computeDelay(sendTimes[i]-time.Second) > uptime {
+						break
+					}
+					p.RecordDelay(time.Hour+sendTimes[i], uptime, &detector)
+				}
+			}
+			if uptime%TickInterval == 0 {
+				detector.Update(uint64(uptime/TickInterval), ms, peers)
+			}
+		}
+		if actual := detector.IsSlow(20); actual != test.expected {
+			t.Errorf("%s: IsSlow is %v with a jitter of %v, expected %v", name, actual, detector.Jitter(), test.expected)
+		}
+	}
+}
+
+// A peer of release 0.4.0 sends no send times, and reports a jitter that ignores its disk.
+func TestModeratelySlowDiskIsComparedOnlyWithPeersThatSendTimes(t *testing.T) {
+	for sendTime, expected := range map[time.Duration]bool{0: false, time.Second: true} {
+		var detector SlownessDetector
+		p := newLivePeer(20*time.Millisecond, 20*time.Millisecond)
+		p.RecordDelay(sendTime, time.Hour, &detector)
+		for tick := range uint64(10) {
+			detector.Update(tick, 30*time.Millisecond, []*Peer{p})
+		}
+		if actual := detector.IsSlow(10); actual != expected {
+			t.Errorf("sendTime=%v: IsSlow is %v, expected %v", sendTime, actual, expected)
+		}
+	}
+}
+
+func TestPingTimeoutAllowsForTheStallsOfMostPeers(t *testing.T) {
+	const roundTrip, stall = 20 * time.Millisecond, 300 * time.Millisecond
+	for otherRoundTrips, expected := range map[[2]time.Duration]time.Duration{
+		{roundTrip, stall}: 100 * time.Millisecond,
+		{stall, stall}:     370 * time.Millisecond,
+	} {
+		p := newLivePeer(roundTrip, 0)
+		new(SlownessDetector).Update(0, 0, []*Peer{p, newLivePeer(otherRoundTrips[0], 0), newLivePeer(otherRoundTrips[1], 0)})
+		if actual := p.computePingTimeout(); actual != expected {
+			t.Errorf("other peers' round trips are %v: the ping timeout is %v, expected %v", otherRoundTrips, actual, expected)
+		}
+	}
 }

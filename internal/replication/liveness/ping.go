@@ -126,7 +126,22 @@ func (p *Peer) computePingTimeout() time.Duration {
 	if p.isSiteSilent {
 		return p.computeTimeoutFor(p.baseRoundTrip) * siteTimeoutPercent / 100
 	}
-	return p.computeTimeoutFor(p.peakRoundTrip)
+	return p.computeTimeoutFor(max(p.peakRoundTrip, p.medianPeakRoundTrip))
+}
+
+// shareMedianPeakRoundTrip makes the timeout of each peer allow for the stalls that most live peers have had.
+// Such a stall is the likeliest cause of a silence, and the next leader would stall too.
+func shareMedianPeakRoundTrip(peers []*Peer) {
+	var peaks []time.Duration
+	for _, p := range peers {
+		if p.isLive {
+			peaks = append(peaks, p.peakRoundTrip)
+		}
+	}
+	median := findMedian(peaks)
+	for _, p := range peers {
+		p.medianPeakRoundTrip = median
+	}
 }
 
 func (p *Peer) computeTimeoutFor(roundTrip time.Duration) time.Duration {

@@ -9,9 +9,16 @@ const (
 	// A store is slow above slownessMargin plus slownessFactor times the median latency of its peers.
 	slownessFactor = 2
 	slownessMargin = 60 * time.Millisecond
-	// It is also slow above jitterMargin plus slownessFactor times the median jitter of its peers.
-	jitterMargin = 12 * time.Millisecond
-	// slownessOnsetTicks of continuous slowness start the penalty.
+	// It is also slow above jitterMargin plus slownessFactor times the lower quartile of its peers' jitters.
+	// Three long stalls within half a second exceed the margin, and so do stalls for 5% of the time.
+	jitterMargin = 10 * time.Millisecond
+	// tolerantJitterMargin corresponds to six long stalls in each second.
+	tolerantJitterMargin = 3 * jitterMargin
+	// The jitter is a moving average over jitterWindowTicks.
+	jitterWindowTicks = 10
+	// stallWeight multiplies the stall time, because a stall delays a commit on its way in and on its way out.
+	stallWeight = 2
+	// slownessOnsetTicks of continuously high latency start the penalty.
 	slownessOnsetTicks = 5
 	// slownessPenaltyTicks without slowness end it.
 	slownessPenaltyTicks = 50
@@ -24,9 +31,14 @@ const (
 // round trip to its peers, and gives up its leaderships while that is far above its peers'. The
 // comparison is relative, so a cluster that is slow everywhere moves nothing.
 //
-// A store that is starved of CPU in short pauses is fast most of the time, so its latency never stays
-// high. It is recognized by its jitter, the average delay that the pauses add to its round trips.
+// A store that is starved of CPU in short pauses, or whose disk is only sometimes slow, is fast most of the
+// time, so its latency never stays high. It is recognized by its jitter: the average per tick of its stall
+// time plus the duration of a log sync. Every store measures that, leader or not, so a leadership does not
+// move to another such store. See journal/starved-index-stores.md.
 type SlownessDetector struct {
+	// ToleratesJitter selects tolerantJitterMargin, for groups whose elections are expensive.
+	ToleratesJitter bool
+
 	medianRoundTrip    time.Duration
 	medianPeerLatency  time.Duration
 	latency            time.Duration
@@ -34,61 +46,57 @@ type SlownessDetector struct {
 	slowTickCount      int
 	suppressionEndTick uint64
 	penaltyEndTick     uint64
-	// The last envelope arrived at the uptime lastInputTime. The last gap between envelopes that exceeded
-	// PingTickInterval lasted for inputGap, and ended at inputGapEnd.
-	lastInputTime, inputGap, inputGapEnd time.Duration
-}
-
-// RecordEnvelope is called for every envelope of any peer.
-func (d *SlownessDetector) RecordEnvelope(uptime time.Duration) {
-	if gap := uptime - d.lastInputTime; gap > PingTickInterval {
-		d.inputGap = gap
-		d.inputGapEnd = uptime
-	}
-	d.lastInputTime = uptime
-}
-
-// findInputGap returns the duration of a gap between envelopes that has just ended at uptime, or zero.
-func (d *SlownessDetector) findInputGap(uptime time.Duration) time.Duration {
-	if uptime-d.inputGapEnd > PingTickInterval {
-		return 0
-	}
-	return d.inputGap
+	stalls             stallMeter
 }
 
 // Update compares the store, whose log currently takes syncDuration to sync, with the live ones among
 // peers. It is called once per tick.
 func (d *SlownessDetector) Update(tick uint64, syncDuration time.Duration, peers []*Peer) {
-	var roundTrips, peerLatencies, jitters, peerJitters []time.Duration
+	previousJitter := d.jitter
+	d.jitter += (stallWeight*d.stalls.takeStallTime() + min(syncDuration, maxStallSample) - d.jitter) / jitterWindowTicks
+	var roundTrips, peerLatencies, peerJitters []time.Duration
 	for _, p := range peers {
-		if p.isLive {
-			roundTrips = append(roundTrips, p.roundTrip)
-			peerLatencies = append(peerLatencies, p.reportedLatency)
-			jitters = append(jitters, p.jitter)
+		if !p.isLive {
+			continue
+		}
+		roundTrips = append(roundTrips, p.roundTrip)
+		peerLatencies = append(peerLatencies, p.reportedLatency)
+		if p.hasSendTimes {
 			peerJitters = append(peerJitters, p.reportedJitter)
 		}
 	}
 	if len(roundTrips) == 0 {
 		return
 	}
+	shareMedianPeakRoundTrip(peers)
 	d.medianRoundTrip = findMedian(roundTrips)
 	d.medianPeerLatency = findMedian(peerLatencies)
 	d.latency = max(d.medianRoundTrip, syncDuration)
-	d.jitter = findMedian(jitters)
-	hasHighLatency := d.latency > slownessFactor*d.medianPeerLatency+slownessMargin
-	hasHighJitter := d.jitter > slownessFactor*findMedian(peerJitters)+jitterMargin
-	if !hasHighLatency && !hasHighJitter || tick < d.suppressionEndTick {
-		d.slowTickCount = 0
-		return
-	}
 	d.slowTickCount++
+	if tick < d.suppressionEndTick || d.latency <= slownessFactor*d.medianPeerLatency+slownessMargin {
+		d.slowTickCount = 0
+	}
 	// The peers' reports are older than this store's measurement by up to a round trip.
-	if d.slowTickCount >= slownessOnsetTicks+int(d.medianRoundTrip/TickInterval) {
+	hasHighLatency := d.slowTickCount >= slownessOnsetTicks+int(d.medianRoundTrip/TickInterval)
+	// A jitter that only decays does not prolong the penalty.
+	hasHighJitter := len(peerJitters) > 0 && d.jitter >= previousJitter && d.jitter > d.computeJitterLimit(tick, peerJitters)
+	if hasHighLatency || hasHighJitter {
 		d.penaltyEndTick = tick + slownessPenaltyTicks
 	}
 }
 
-// Suppress ignores the slowness of the next five seconds.
+// computeJitterLimit does not use the median, which is high while starvation moves from some stores to others.
+func (d *SlownessDetector) computeJitterLimit(tick uint64, peerJitters []time.Duration) time.Duration {
+	margin := jitterMargin
+	if d.ToleratesJitter || tick < d.suppressionEndTick {
+		margin = tolerantJitterMargin
+	}
+	slices.Sort(peerJitters)
+	return slownessFactor*peerJitters[len(peerJitters)/4] + margin
+}
+
+// Suppress ignores the latency of the next five seconds, and selects tolerantJitterMargin for them. It cannot ignore
+// the jitter, because the backlog after each stall of a starved store looks like an overload.
 func (d *SlownessDetector) Suppress(tick uint64) { d.suppressionEndTick = tick + slownessPenaltyTicks }
 
 // IsSlow reports whether the store must hand off its leaderships and accept no transfer.
@@ -97,7 +105,7 @@ func (d *SlownessDetector) IsSlow(tick uint64) bool { return tick < d.penaltyEnd
 // Latency returns the store's own latency at the last Update.
 func (d *SlownessDetector) Latency() time.Duration { return d.latency }
 
-// Jitter returns the median jitter of the round trips to the live peers at the last Update.
+// Jitter returns the store's own jitter at the last Update.
 func (d *SlownessDetector) Jitter() time.Duration { return d.jitter }
 
 // MedianRoundTrip returns the median round trip to the live peers at the last Update.

@@ -291,9 +291,12 @@ type Envelope struct {
 	SyncCount uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	// The recipient sends an envelope at once. One that ignores the field answers with its next
 	// heartbeat, which only lengthens the round trip that the sender measures.
-	IsPing        bool `protobuf:"varint,6,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPing bool `protobuf:"varint,6,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
+	// The sender's monotonic clock, from which the recipient measures its own stalls. It is advisory:
+	// releases before 0.5.0 neither send nor read it.
+	SendTimeNanoseconds int64 `protobuf:"varint,7,opt,name=send_time_nanoseconds,json=sendTimeNanoseconds,proto3" json:"send_time_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -368,6 +371,13 @@ func (x *Envelope) GetIsPing() bool {
 	return false
 }
 
+func (x *Envelope) GetSendTimeNanoseconds() int64 {
+	if x != nil {
+		return x.SendTimeNanoseconds
+	}
+	return 0
+}
+
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender needs liveness heartbeats in return.
@@ -382,7 +392,7 @@ type Liveness struct {
 	// The recipient's last send time, plus the time for which the sender has held it.
 	EchoTimeNanoseconds int64     `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
 	Evidence            *Evidence `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// The average time that pauses of the sender add to its round trips.
+	// A moving average of the stalls and log syncs of the sender. Releases before 0.5.0 count only stalls, in round trips.
 	JitterNanoseconds int64 `protobuf:"varint,8,opt,name=jitter_nanoseconds,json=jitterNanoseconds,proto3" json:"jitter_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -970,7 +980,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\x8b\x02\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xbf\x02\n" +
 	"\bEnvelope\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x129\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1d.tristore.replication.MessageR\bmessages\x12:\n" +
@@ -978,7 +988,8 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x17\n" +
-	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xfe\x02\n" +
+	"\ais_ping\x18\x06 \x01(\bR\x06isPing\x122\n" +
+	"\x15send_time_nanoseconds\x18\a \x01(\x03R\x13sendTimeNanoseconds\"\xfe\x02\n" +
 	"\bLiveness\x12#\n" +
 	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
 	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +

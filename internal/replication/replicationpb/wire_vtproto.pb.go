@@ -50,6 +50,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Sequence = m.Sequence
 	r.SyncCount = m.SyncCount
 	r.IsPing = m.IsPing
+	r.SendTimeNanoseconds = m.SendTimeNanoseconds
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -299,6 +300,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.IsPing != that.IsPing {
+		return false
+	}
+	if this.SendTimeNanoseconds != that.SendTimeNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,6 +649,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendTimeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeNanoseconds))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsPing {
 		i--
@@ -1292,6 +1301,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.IsPing {
 		n += 2
 	}
+	if m.SendTimeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1797,6 +1809,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPing = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNanoseconds", wireType)
+			}
+			m.SendTimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
