@@ -315,6 +315,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Collection and audit at 25 billion objects](collection-at-scale.md)
 - [Commit order and garbage collection](commit-order.md)
 - [Work that all nodes start at once](connection-storms.md)
+- [Pacing the catch-up of a returning site](catch-up-pacing.md)
 - [Control: one Raft group for 1,000 nodes and 4 PB](control.md)
 - [Cross-checks: no result from one replica](cross-checks.md)
 - [Dashboard and request trace](dashboard.md)
@@ -387,6 +388,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [When all drives become slow](slow-drives.md)
 - [Slow uploads and garbage collection](slow-uploads.md)
 - [What grows in two hours](soak.md)
+- [Starved index stores](starved-index-stores.md)
+- [The waits of an index commit](leader-sync.md)
 - [Damaged stores, diverged replicas and failed syncs](store-recovery.md)
 - [When to close a stripe](stripe-batching.md)
 - [Fewer stripes on more gateways](stripe-sharing.md)

@@ -99,7 +99,7 @@ One run with temporary timestamps:
 | Total | 49.2 | 33.3 |
 
 The write limit refused nothing. Hops take 6 ms above their floor, which includes the timers of the injected delay. **No wait was removed.** The only large one is that for a round, and
-[rounds of 8 ms](index-congestion.md#each-rule-disabled) gain 2 ms for 39% more envelopes.
+rounds of 8 ms gain 2 ms for 39% more envelopes.
 
 The same command, in three alternating runs. Packets are per second, from the sockets' counters, as medians of those with data and of pure acknowledgments.
 
@@ -115,7 +115,7 @@ The same command, in three alternating runs. Packets are per second, from the so
 | To gateways | 6,410 + 1,140 | 7,100 + 1,090 | 7,120 + 1,080 |
 | MB/s between stores | 13.5 | 19.3 | 19.6 |
 
-The three runs with a HEAD p99 above 70 also had a starved client. The last column includes the [cheaper deletions](undelete-log.md#cost).
+The three runs with a HEAD p99 above 70 also had a starved client. The last column includes the cheaper deletions.
 
 A healthy read can wait for a batch and two rounds, which exceeded the hedge delay. Each hedge then made an idle store poll, and receive every round for half a second.
 The later hedge raised HEAD p99 in `test/measure starved` from 43 to 53 ms, in one run. The remaining 8% of CPU come with 45% more bytes per entry, the stored change log, and more stripes.
@@ -126,7 +126,7 @@ The mean commit was 51 ms on the best gateway, and 83 to 93 ms on three that had
 ## While a site is down
 
 Every quorum then needs other leaders, which held their acknowledgments for their own rounds. On the reference cluster a Raft round took 26 to 34 ms, against 21 to 26 with all sites up.
-A store now holds nothing while all peers of a site are dead. One run each of the [scaled model](many-gateways.md#the-limit-on-quorum-reads-is-deleted):
+A store now holds nothing while all peers of a site are dead. One run each of the scaled model:
 
 | | Mean commit | Mean read | Envelopes per second |
 | --- | --- | --- | --- |

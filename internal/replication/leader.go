@@ -21,6 +21,8 @@ type leaderState struct {
 	followers  map[uint64]*followerState
 	// liveMatchIndex is an index that all live replicas have reached.
 	liveMatchIndex uint64
+	// isSendingStoredEntries is set while a live follower catches up from the log on disk.
+	isSendingStoredEntries bool
 	// urgentIndex is the last host command. Followers learn of its commit without delay.
 	urgentIndex uint64
 	// transferTicks, if positive, counts down a leadership transfer, which holds proposals back.
@@ -34,8 +36,10 @@ type followerState struct {
 	// matchIndex is Raft's Match at the last tick.
 	matchIndex uint64
 	// commitIndex is the follower's last report, or 0 if it must be contacted.
-	commitIndex       uint64
-	isCaughtUp        bool
+	commitIndex uint64
+	isCaughtUp  bool
+	// needsCatchUp is set if the next entry for a live follower is no longer in memory.
+	needsCatchUp      bool
 	isRegressed       bool
 	mayGetEmptyAppend bool
 	hasFailedTransfer bool
@@ -69,6 +73,9 @@ func (l *leaderState) tickLeader() bool {
 		return true
 	}
 	l.updateFollowerProgress()
+	if !l.hasQuorumWithoutCatchUp() {
+		r.host.loop.catchUp.recordLackOfQuorum()
+	}
 	isWaiting := l.contactLaggingFollowers()
 	l.selectSecondaryFollowers()
 	if l.transferTicks > 0 {
@@ -94,6 +101,7 @@ func (l *leaderState) updateFollowerProgress() {
 	r := l.replica
 	lastIndex := r.log.LastIndex()
 	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
+	l.isSendingStoredEntries = false
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID == r.id {
 			return
@@ -106,10 +114,21 @@ func (l *leaderState) updateFollowerProgress() {
 			follower.isCaughtUp = false
 			return
 		}
+		follower.needsCatchUp = progress.Next <= max(r.log.EvictedIndex, r.log.Truncated.Index)
 		l.liveMatchIndex = min(l.liveMatchIndex, progress.Match)
 		if progress.Next <= r.log.Truncated.Index {
 			r.snapshots.scheduleSnapshot(member)
+		} else if follower.needsCatchUp {
+			l.isSendingStoredEntries = true
 		}
+	})
+}
+
+func (l *leaderState) hasQuorumWithoutCatchUp() bool {
+	r := l.replica
+	peers := &r.host.peerTable
+	return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
+		return member.ReplicaId == r.id || peers.isMemberLive(member) && !peers.isPeerSilent(member.NodeId) && !l.getFollower(member.ReplicaId).needsCatchUp
 	})
 }
 
@@ -197,9 +216,13 @@ func (l *leaderState) isEligibleSuccessor(member *pb.Replica) bool {
 func (l *leaderState) chooseSuccessor() (successor *pb.Replica) {
 	r := l.replica
 	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !l.isEligibleSuccessor(member) })
+	if len(members) == 0 {
+		return nil
+	}
+	first := r.groupID % uint64(len(members))
+	members = slices.Concat(members[first:], members[:first])
 	l.orderSuccessorsOfSlowStore(members)
-	for i := range members {
-		member := members[(r.groupID+uint64(i))%uint64(len(members))]
+	for _, member := range members {
 		follower := l.getFollower(member.ReplicaId)
 		if follower.isCaughtUp && !follower.hasFailedTransfer {
 			return member

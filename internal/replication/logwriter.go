@@ -16,9 +16,9 @@ const (
 	truncationStepBytes = 32 << 10
 	// maxCachedLogBytes bounds the applied entries that a leader keeps in memory for its followers.
 	maxCachedLogBytes = 4 << 20
-	// snapshotLogFactor multiplies Config.MaxLogBytes while a snapshot is being sent, so that its
+	// catchUpLogFactor multiplies Config.MaxLogBytes while a snapshot or stored entries are being sent, so that their
 	// recipient can continue from the log.
-	snapshotLogFactor = 8
+	catchUpLogFactor = 8
 )
 
 // logWrite is one change to the durable Raft state of a replica, or to the store's evidence.
@@ -150,8 +150,8 @@ func (r *replica) trimLog() {
 	r.log.Evict(evictionIndex)
 
 	maxLogBytes := r.host.config.MaxLogBytes
-	if r.snapshots.runningSnapshotCount > 0 {
-		maxLogBytes *= snapshotLogFactor
+	if r.snapshots.runningSnapshotCount > 0 || r.leader != nil && r.leader.isSendingStoredEntries {
+		maxLogBytes *= catchUpLogFactor
 	}
 	index := r.log.FindSuffixStart(maxLogBytes)
 	if r.history.historyPoll == nil { // A poll needs the digests of replicated entries too.

@@ -54,9 +54,9 @@ type eventLoop struct {
 	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
 	commitLatency time.Duration
 	// hasDeadSite is as of the last tick. Every quorum then needs other leaders, so they must not hold their output.
-	hasDeadSite   bool
-	requestBatch  []request
-	catchUpBudget catchUpBudget
+	hasDeadSite  bool
+	requestBatch []request
+	catchUp      catchUpPacer
 }
 
 func (l *eventLoop) runEventLoop() {
@@ -188,6 +188,9 @@ func (l *eventLoop) handleTick() {
 		if h.logWriter.logStallTicks++; h.logWriter.logStallTicks == diskStallTicks {
 			h.config.Logger.Error("log sync is stalled; sending nothing until it completes", "duration", diskStallTicks*tickInterval)
 		}
+	}
+	if l.busyReplicaCount > 0 {
+		l.catchUp.recordRequests()
 	}
 	h.peerTable.expirePeers()
 	l.hasDeadSite = liveness.HasDeadSite(h.peerTable.listLivenessPeers())

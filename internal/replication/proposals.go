@@ -72,6 +72,7 @@ func (t *requestTracker) proposeCommands() {
 		p.callbacks[i] = request.onResult
 	}
 	r.host.metrics.commands.Add(float64(count))
+	r.host.loop.catchUp.recordProposal(len(data))
 	t.submitProposal(p, func() error { return r.node.Propose(data) })
 }
 

@@ -47,8 +47,11 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 	if storedEnd := min(end, l.EvictedIndex+1); low < storedEnd {
 		// Raft reads applied entries only for a follower. It then asks for a snapshot in vain, and
 		// tries again at that follower's next response.
-		if low <= s.replica.applied.Index && !s.replica.host.loop.admitCatchUp(l.EndOffset(storedEnd-1)-startOffset) {
-			return nil, raft.ErrCompacted
+		if h, byteCount := s.replica.host, l.EndOffset(storedEnd-1)-startOffset; low <= s.replica.applied.Index {
+			if !h.loop.catchUp.admitLogRead(byteCount) {
+				return nil, raft.ErrCompacted
+			}
+			h.metrics.catchUpBytes.Add(float64(byteCount))
 		}
 		var err error
 		entries, err = l.ReadEntries(entries, low, storedEnd)

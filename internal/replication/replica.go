@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxAppendBytes      = 1 << 20
+	maxAppendBytes      = 256 << 10
 	maxInflightAppends  = 1024
 	maxInflightBytes    = 8 << 20
 	maxUnappliedBytes   = 32 << 20

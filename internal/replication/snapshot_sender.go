@@ -138,6 +138,7 @@ func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte]
 
 	chunk, payload := &pb.SnapshotChunk{SessionId: offer.SessionId}, []byte(nil)
 	sendChunk := func() error {
+		h.loop.catchUp.waitForSnapshotChunk(h.ctx, len(payload))
 		ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
 		defer cancel()
 		chunk.PayloadCrc32C = computeChunkChecksum(payload)
