@@ -399,3 +399,4 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Videos in an overload](videos-in-an-overload.md)
 - [The cost of a wake-up](wake-ups.md)
 - [The phases of a recovery](recovery-phases.md)
+- [Where the time goes at full size](where-the-time-goes.md)
