@@ -306,6 +306,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Checks of the redesigns of 0.5.0](checks-0.5.0.md)
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)
 - [What needs the admin certificate](admin-certificate.md)
+- [Object Lock](object-lock.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)
 - [A cluster time that never steps back](monotonic-cluster-time.md)

@@ -235,6 +235,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	}
 	printRecoveryWarnings(output, report.Report)
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
+	fmt.Fprintln(output, "Retentions, legal holds and object lock configurations from after a recovery point are lost too: set them again.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
 }
 

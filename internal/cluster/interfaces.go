@@ -11,12 +11,13 @@ import (
 
 // Errors of the control tables. Any other error leaves the outcome of a change unknown.
 var (
-	ErrExtentNotFound   = errors.New("extent does not exist")
-	ErrRevisionMismatch = errors.New("extent row has another revision")
-	ErrNoWritableGroup  = errors.New("no placement group can accept writes")
-	ErrBucketExists     = errors.New("bucket name is in use")
-	ErrBucketNotFound   = errors.New("bucket does not exist")
-	ErrTooManyBuckets   = errors.New("limit on the count or total size of buckets reached")
+	ErrExtentNotFound     = errors.New("extent does not exist")
+	ErrRevisionMismatch   = errors.New("extent row has another revision")
+	ErrNoWritableGroup    = errors.New("no placement group can accept writes")
+	ErrBucketExists       = errors.New("bucket name is in use")
+	ErrBucketNotFound     = errors.New("bucket does not exist")
+	ErrObjectLockConflict = errors.New("object lock requires that versioning is and stays enabled")
+	ErrTooManyBuckets     = errors.New("limit on the count or total size of buckets reached")
 )
 
 // Source provides a node's cached cluster map.
@@ -125,11 +126,12 @@ type ExtentTable interface {
 
 // BucketTable changes buckets. When a call returns, Source.Map includes the change.
 type BucketTable interface {
-	// CreateBucket returns ErrBucketExists if the name is in use, whatever the owner.
-	CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error)
+	// AddBucket creates a bucket that has no ID yet. It returns ErrBucketExists if the name is in use, whatever the owner.
+	AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error)
 	// MarkBucketDeleted frees the name. The caller has finalized the deletion in the index.
 	MarkBucketDeleted(ctx context.Context, bucketID uint64) error
 	// ModifyBucket stores and returns a copy of the bucket that modify has changed. It calls modify again after a conflict.
+	// It fails with ErrObjectLockConflict.
 	ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error)
 	// SetBucketCORS replaces the bucket's CORS document; an empty one removes it.
 	SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error

@@ -46,6 +46,7 @@ var (
 	GetStatusMethod         = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
 	ConfirmArchiveMethod    = rpc.NewMethod[controlpb.StatusRequest, rpc.Empty](540, "control.ConfirmArchive", rpc.AnyNode)
 	ResetTimeMethod         = rpc.NewMethod[controlpb.ResetTimeRequest, controlpb.ResetTimeResponse](541, "control.ResetTime", rpc.ControlNodes)
+	ReadTimeMethod          = rpc.NewMethod[controlpb.StatusRequest, controlpb.TimeRecord](542, "control.ReadTime", rpc.GatewayNodes)
 	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )
 

@@ -63,8 +63,9 @@ func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists b
 	return false, err
 }
 
-// ReadVersioning returns the latest versioning state that any range of a bucket enforces.
-func (c *Client) ReadVersioning(ctx context.Context, bucketID uint64) (clusterpb.Versioning, error) {
+// ReadConfiguration returns the latest configuration with versioning that any range of a bucket enforces, or nil.
+// It has object lock if any range has.
+func (c *Client) ReadConfiguration(ctx context.Context, bucketID uint64) (*indexpb.BucketConfiguration, error) {
 	var mutex sync.Mutex
 	var latest *indexpb.BucketConfiguration
 	err := c.visitRanges(ctx, indexkey.BucketSpan(bucketID), func(ctx context.Context, key []byte) ([]byte, error) {
@@ -72,10 +73,13 @@ func (c *Client) ReadVersioning(ctx context.Context, bucketID uint64) (clusterpb
 		configuration := result.GetDetails().GetConfiguration()
 		mutex.Lock()
 		defer mutex.Unlock()
-		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF && configuration.Version > latest.GetVersion() {
-			latest = configuration
+		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF {
+			if configuration.Version > latest.GetVersion() {
+				latest, configuration = configuration, latest
+			}
+			latest.KeepProtection(configuration)
 		}
 		return result.GetDetails().GetNextKey(), err
 	})
-	return latest.GetVersioning(), err
+	return latest, err
 }

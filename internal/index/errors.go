@@ -40,6 +40,10 @@ var (
 	ErrBucketVersioned = errors.New("bucket is versioned")
 	// ErrStaleConfiguration means that the range has another configuration than the one whose rule an expiry applies.
 	ErrStaleConfiguration = errors.New("bucket has another lifecycle configuration")
+	// ErrLocked means that a retention or a legal hold of the version forbids the mutation.
+	ErrLocked = errors.New("version is locked")
+	// ErrObjectLockDisabled means that the mutation has a lock, and the bucket allows none.
+	ErrObjectLockDisabled = errors.New("bucket has no object lock configuration")
 	// ErrInvalidRequest means that the index could not decode or does not support the request.
 	ErrInvalidRequest = errors.New("invalid index request")
 )
@@ -52,6 +56,10 @@ func convertStatus(status indexpb.Status) error {
 		return ErrBucketVersioned
 	case indexpb.Status_STALE_CONFIGURATION:
 		return ErrStaleConfiguration
+	case indexpb.Status_LOCKED:
+		return ErrLocked
+	case indexpb.Status_OBJECT_LOCK_DISABLED:
+		return ErrObjectLockDisabled
 	case indexpb.Status_NOT_FOUND:
 		return ErrNotFound
 	case indexpb.Status_CONDITION_FAILED:

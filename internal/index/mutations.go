@@ -25,6 +25,11 @@ type Conditions struct {
 	KeepsNoncurrentNullVersion bool
 	// ExpectsVersionID, if not nil, fails with ErrStaleConfiguration unless it tells whether versioning is enabled.
 	ExpectsVersionID *bool
+
+	// The remaining fields relax the lock of a version, and need release.ObjectLock. A retention applies
+	// unless it ends by ReachedTime, or is in governance mode and BypassesGovernance is set.
+	ReachedTime        *indexpb.ClockReading
+	BypassesGovernance bool
 }
 
 func (c *Client) encodeConditions(conditions Conditions) *indexpb.Arguments {
@@ -38,6 +43,7 @@ func (c *Client) buildArguments(conditions Conditions) *indexpb.Arguments {
 	return &indexpb.Arguments{
 		IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion, IfNullVersion: conditions.IfNullVersion,
 		KeepsNoncurrentNullVersion: conditions.KeepsNoncurrentNullVersion, ExpectsVersionId: conditions.ExpectsVersionID,
+		ReachedTime: conditions.ReachedTime, BypassesGovernance: conditions.BypassesGovernance,
 	}
 }
 
@@ -80,6 +86,7 @@ func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object
 	object.HasAmbiguousTime = false
 	object.NoncurrentSinceMs = 0
 	mutation.KeepsNoncurrentAge = true
+	c.addLockArguments(mutation, object)
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
 	result, err := c.commitMutation(ctx, key, epoch, mutation)

@@ -32,7 +32,7 @@ func (c *Client) PutDeleteMarker(ctx context.Context, key Key, epoch uint64, mar
 	return result.GetReleased(), status == indexpb.Status_CREATED_VERSION || status == indexpb.Status_CREATED_NULL_VERSION, err
 }
 
-// DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound.
+// DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound and ErrLocked.
 func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, conditions Conditions) (released Released, isDeleteMarker bool, err error) {
 	arguments := c.buildArguments(conditions)
 	arguments.Selector = selector
@@ -61,7 +61,8 @@ func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *i
 
 // ExpireVersion applies expiry to a version that ListVersions returned. marker is as in PutDeleteMarker for
 // a current version, and nil otherwise. It fails with ErrStaleConfiguration, and with ErrNotFound or
-// ErrConditionFailed if the version has changed or does not satisfy the conditions of expiry.
+// ErrConditionFailed if the version has changed or does not satisfy the conditions of expiry. The caller has seen the
+// retention of version end; a later one, or a legal hold, gives ErrLocked.
 func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expiry *indexpb.Expiry, version, marker *indexpb.Object) (Released, error) {
 	mutation := &indexpb.Mutation{
 		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
@@ -70,6 +71,7 @@ func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expir
 		result, err := c.commitObject(ctx, key, epoch, marker, mutation)
 		return result.GetReleased(), err
 	}
+	mutation.Arguments.ReachedTime = version.Lock.GetRetainUntil()
 	return c.mutate(ctx, key, epoch, mutation)
 }
 

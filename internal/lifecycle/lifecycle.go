@@ -166,7 +166,7 @@ func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Su
 	rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
 		return e.hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs) && len(e.noncurrentNumbers) >= int(rule.NewerNoncurrentVersions)
 	})
-	if rule == nil {
+	if rule == nil || !listed.Object.Lock.AllowsDeletion(indexpb.NewRecordedReading(e.Now, e.ClockHistory), false) {
 		if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
 			e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
 		}

@@ -23,11 +23,11 @@ type budgetedBuckets struct {
 	maxBytes int64
 }
 
-func (b budgetedBuckets) CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
-	if err := b.checkAddedBytes(countDocumentBytes(&clusterpb.Bucket{Tags: tags})); err != nil {
+func (b budgetedBuckets) AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error) {
+	if err := b.checkAddedBytes(countDocumentBytes(bucket)); err != nil {
 		return nil, err
 	}
-	return b.BucketTable.CreateBucket(ctx, name, owner, tags...)
+	return b.BucketTable.AddBucket(ctx, bucket)
 }
 
 func (b budgetedBuckets) ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error) {

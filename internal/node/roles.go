@@ -174,6 +174,7 @@ func (n *Node) startGateway() error {
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
+		ReadConfirmedTime: n.Control.ReadConfirmedTime,
 	})
 	n.startConfigurationRetries()
 	options := s3.Options{

@@ -104,6 +104,7 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 		ContentType:       upload.ContentType,
 		Headers:           upload.Headers,
 		Tags:              upload.Tags,
+		Lock:              upload.Lock,
 		ChecksumAlgorithm: upload.ChecksumAlgorithm,
 		ChecksumType:      upload.ChecksumType,
 	}

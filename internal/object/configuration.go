@@ -16,7 +16,7 @@ import (
 // configurationTimeout bounds a change that visits every range of a bucket.
 const configurationTimeout = 6 * stepTimeout
 
-// ConfigureBucket lets modify change the versioning state or the lifecycle rules of a bucket.
+// ConfigureBucket lets modify change the versioning state, the lifecycle rules or the object lock of a bucket.
 //
 // Control orders concurrent changes by giving each a higher configuration version. The ranges enforce the
 // configuration, so the change is complete only when ApplyConfiguration has copied it to all of them.

@@ -19,6 +19,7 @@ func (s *Store) Delete(ctx context.Context, address Address, conditions Conditio
 // DeleteWithMarker removes the version that address names. Without a version
 // ID it adds a delete marker if the bucket is versioned, and removes the object otherwise. It returns the ID
 // of the delete marker that it added or removed, or "". An absent object or version is not an error.
+// A locked version gives ErrLocked or ErrRetentionUndecided.
 func (s *Store) DeleteWithMarker(ctx context.Context, address Address, conditions Conditions) (markerID string, err error) {
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
 		return "", err
@@ -28,7 +29,11 @@ func (s *Store) DeleteWithMarker(ctx context.Context, address Address, condition
 			released, markerID, err = s.deleteCurrent(ctx, address, epoch, conditions.toIndex())
 			return released, err
 		}
-		released, isDeleteMarker, err := s.config.Index.DeleteVersion(ctx, address.toKey(), epoch, address.toSelector(), conditions.toIndex())
+		var isDeleteMarker bool
+		err = s.mutateLockedVersion(ctx, conditions, func(lockConditions index.Conditions) (err error) {
+			released, isDeleteMarker, err = s.config.Index.DeleteVersion(ctx, address.toKey(), epoch, address.toSelector(), lockConditions)
+			return err
+		})
 		if isDeleteMarker {
 			markerID = address.VersionID
 		}

@@ -31,6 +31,7 @@ func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload
 		ContentType:       upload.Metadata.ContentType,
 		Headers:           encodeHeaders(upload.Metadata.Headers),
 		Tags:              upload.Metadata.Tags,
+		Lock:              upload.Metadata.Lock,
 		ChecksumAlgorithm: uint32(upload.Checksum.Algorithm),
 		ChecksumType:      uint32(upload.Checksum.Type),
 	}

@@ -84,6 +84,7 @@ func decodeInfo(row *indexpb.Object, configurationVersion uint64) Info {
 
 		ConfigurationVersion: configurationVersion,
 	}
+	info.Metadata.Lock = row.Lock
 	for _, part := range row.Parts {
 		info.Parts = append(info.Parts, Part{
 			Number:   int(part.Number),

@@ -61,8 +61,10 @@ type Config struct {
 	BufferBytes int64
 	// WaitForTime returns the cluster time, and blocks while that is unknown.
 	WaitForTime func(context.Context) (time.Time, error)
-	Hook        fault.Hook
-	Registerer  prometheus.Registerer // May be nil.
+	// ReadConfirmedTime returns a cluster time that a second clock has reached too.
+	ReadConfirmedTime func(context.Context) (time.Time, error)
+	Hook              fault.Hook
+	Registerer        prometheus.Registerer // May be nil.
 }
 
 // Store is a gateway's view of all objects. It is safe for concurrent use.

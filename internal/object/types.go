@@ -36,6 +36,9 @@ var (
 	ErrSizeMismatch         = errors.New("parts do not add up to the declared object size")
 	ErrInvalidVersionMarker = errors.New("version marker is malformed or has no position")
 	ErrBucketVersioned      = index.ErrBucketVersioned
+	ErrLocked               = index.ErrLocked
+	ErrObjectLockDisabled   = index.ErrObjectLockDisabled
+	ErrRetentionUndecided   = errors.New("control has not confirmed the cluster time")
 	ErrVersioningChanged    = index.ErrStaleConfiguration
 )
 
@@ -58,6 +61,8 @@ type Metadata struct {
 	ContentType string
 	Headers     []Header
 	Tags        []*clusterpb.Tag
+	// Lock is nil for an object without one. In a write, the bucket's default retention completes it.
+	Lock *Lock
 }
 
 // Conditions are evaluated atomically with a write. The zero value always holds.
@@ -69,6 +74,8 @@ type Conditions struct {
 	IfCurrent *Object
 	// IfNullVersion is IfCurrent for the key's null version, which need not be current.
 	IfNullVersion *Object
+	// BypassesGovernance lets the deletion of a version, or SetRetention, disregard a retention in governance mode.
+	BypassesGovernance bool
 }
 
 // Body is the content of a PUT or of a part.

@@ -50,6 +50,7 @@ func (s *Store) CheckUndelete(ctx context.Context, address Address) error {
 func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) (isStored bool, err error) {
 	row = row.CloneVT()
 	row.VersionId = rand.Uint64()
+	row.Lock = nil // A new version has only the bucket's default retention.
 	upload := s.config.Writer.NewUpload()
 	defer upload.Release()
 	epoch, err := s.copyRecords(ctx, upload, address, row)
@@ -119,6 +120,21 @@ func (s *Store) LocateVersion(ctx context.Context, address Address, row *indexpb
 	isOutOfOrder := current.VersionNumber == row.VersionNumber || time.UnixMilli(current.ModifiedMs).Unix() > time.UnixMilli(row.ModifiedMs).Unix()
 	isAllowed := !isOutOfOrder && (current.IsDeleteMarker || overwrites && !row.IsDeleteMarker)
 	return VersionPosition{IsCurrent: isAllowed, IsBlocked: !isAllowed}, nil
+}
+
+// NameDisplacedVersion gives row a version ID if it is a null version that another one has displaced, as an overwrite
+// does while versioning is suspended. It can then return beside that one. The ID is the same in every call.
+func (s *Store) NameDisplacedVersion(ctx context.Context, address Address, row *indexpb.Object) error {
+	if row.HasVersionId || row.IsDeleteMarker {
+		return nil
+	}
+	restored, err := s.findVersion(ctx, address, &indexpb.VersionSelector{HasVersionId: true, VersionId: row.VersionId})
+	if err != nil {
+		return err
+	}
+	nullVersion, err := s.findVersion(ctx, address, row.Selector())
+	row.HasVersionId = restored != nil || nullVersion != nil && nullVersion.VersionNumber != row.VersionNumber
+	return err
 }
 
 // findVersion returns nil if the key lacks the version. A nil selector names the current one.

@@ -36,18 +36,23 @@ func (a Address) toSelector() *indexpb.VersionSelector { return indexpb.ParseVer
 
 // SetTags replaces the tags of a version. It returns that version's ID, which is empty if neither address nor the index names it.
 func (s *Store) SetTags(ctx context.Context, address Address, tags []*clusterpb.Tag) (string, error) {
-	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
-		return "", err
-	}
 	versionID := address.VersionID
-	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+	err := s.modifyVersion(ctx, address, func(ctx context.Context, epoch uint64) error {
 		tagged, err := s.config.Index.SetTags(ctx, address.toKey(), epoch, address.toSelector(), tags)
 		if tagged != nil {
 			versionID = (&indexpb.Object{VersionId: tagged.VersionId, HasVersionId: tagged.HasVersionId}).FormatVersionID()
 		}
-		return nil, err
+		return err
 	})
 	return versionID, err
+}
+
+// modifyVersion admits and commits a mutation that changes no bytes of a version.
+func (s *Store) modifyVersion(ctx context.Context, address Address, mutate func(ctx context.Context, epoch uint64) error) error {
+	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
+		return err
+	}
+	return s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) { return nil, mutate(ctx, epoch) })
 }
 
 // A version marker is a version ID, optionally followed by markerSeparator and the version's number.

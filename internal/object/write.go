@@ -31,6 +31,7 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			ContentType:       metadata.ContentType,
 			Headers:           encodeHeaders(metadata.Headers),
 			Tags:              metadata.Tags,
+			Lock:              metadata.Lock,
 			Locators:          stored.locators,
 		}
 		result, err = s.config.Index.Put(ctx, address.toKey(), epoch, row, indexConditions)

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -64,9 +64,9 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 	return nil
 }
 
-// reconfigureBuckets makes the ranges of a recovered cluster enforce the versioning states and lifecycle rules
+// reconfigureBuckets makes the ranges of a recovered cluster enforce the bucket configurations
 // that control reports. Each store has its own recovery point, so either may have lost the latest change.
-// Versioning cannot be turned off, so control adopts the state of the ranges if it has none.
+// Neither versioning nor object lock can be turned off, so control adopts those of the ranges if it lacks them.
 func (c *Client) reconfigureBuckets(ctx context.Context) error {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
@@ -77,18 +77,20 @@ func (c *Client) reconfigureBuckets(ctx context.Context) error {
 		if bucket.State == clusterpb.Bucket_DELETED {
 			continue
 		}
-		versioning := bucket.Versioning
-		if versioning == clusterpb.Versioning_VERSIONING_OFF {
-			if versioning, err = c.index.ReadVersioning(ctx, bucket.Id); err != nil {
-				return fmt.Errorf("read the versioning state of bucket %q from its ranges: %w", bucket.Name, err)
-			}
+		enforced, err := c.index.ReadConfiguration(ctx, bucket.Id)
+		if err != nil {
+			return fmt.Errorf("read the configuration of bucket %q from its ranges: %w", bucket.Name, err)
 		}
-		if bucket.ConfigurationVersion == 0 && versioning == clusterpb.Versioning_VERSIONING_OFF {
+		if bucket.ConfigurationVersion == 0 && enforced == nil {
 			continue
 		}
-		adoptVersioning := func(current *clusterpb.Bucket) { current.Versioning = cmp.Or(current.Versioning, versioning) }
-		if err := store.ConfigureBucket(ctx, bucket.Id, adoptVersioning); err != nil {
-			return fmt.Errorf("apply the versioning state and lifecycle rules of bucket %q: %w", bucket.Name, err)
+		adoptProtection := func(current *clusterpb.Bucket) {
+			merged := indexpb.NewBucketConfiguration(current)
+			merged.KeepProtection(enforced)
+			current.Versioning, current.ObjectLock = merged.Versioning, merged.ObjectLock
+		}
+		if err := store.ConfigureBucket(ctx, bucket.Id, adoptProtection); err != nil {
+			return fmt.Errorf("apply the configuration of bucket %q: %w", bucket.Name, err)
 		}
 	}
 	return nil

@@ -280,7 +280,8 @@ func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVers
 		rows = selected
 		hasNullVersion := false // A dry run cannot learn that from the gateway.
 		for index, row := range rows {
-			if hasNullVersion && !row.object.HasVersionId {
+			// With Overwrites, the null version that the key had at Since returns under a version ID.
+			if hasNullVersion && !row.object.HasVersionId && (row.isRecent || !u.request.Overwrites) {
 				continue
 			}
 			response, err := u.callGateway(ctx, row, true, u.request.IsDryRun)
@@ -392,6 +393,11 @@ func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.Undele
 }
 
 func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.UndeleteRequest, address object.Address, row *indexpb.Object) (*recoverypb.UndeleteResponse, error) {
+	if request.Overwrites {
+		if err := s.config.Objects.NameDisplacedVersion(ctx, address, row); err != nil {
+			return nil, err
+		}
+	}
 	position, err := s.config.Objects.LocateVersion(ctx, address, row, request.Overwrites)
 	if err != nil {
 		return nil, err

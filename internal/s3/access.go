@@ -19,7 +19,13 @@ const (
 	permissionWrite
 	// permissionPut allows uploads. A scope that can write has it too.
 	permissionPut
-	permissionAny = permissionRead | permissionWrite | permissionPut
+	// permissionVersions allows deleting and tagging a version by its ID.
+	permissionVersions
+	// permissionLock allows setting retentions and legal holds.
+	permissionLock
+	// permissionBypass allows bypassing governance retention. A key without scopes does not imply it.
+	permissionBypass
+	permissionAny = permissionRead | permissionWrite | permissionPut | permissionVersions | permissionLock
 )
 
 // target is the set of keys on which an operation requires its permission.
@@ -115,7 +121,7 @@ func (r *request) checkRequest(header http.Header) error {
 		}
 	}
 	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) {
-		if err := r.requireRead(r.bucketName, r.key, errConditionOutOfScope); err != nil {
+		if err := r.requirePermission(r.bucketName, r.key, permissionRead, errConditionOutOfScope); err != nil {
 			return err
 		}
 	}
@@ -180,24 +186,24 @@ func (r *request) confirmAccess() error {
 		return errInvalidAccessKeyID
 	}
 	r.accessKey = current
-	for _, checkRead := range r.readChecks {
-		if err := checkRead(); err != nil {
+	for _, checkPermission := range r.permissionChecks {
+		if err := checkPermission(); err != nil {
 			return err
 		}
 	}
 	return r.checkScopes()
 }
 
-// requireRead returns refusal unless the access key may read key. confirmAccess repeats the check.
-func (r *request) requireRead(bucketName, key string, refusal error) error {
-	checkRead := func() error {
-		if !allowsPrefix(r.accessKey, bucketName, key, permissionRead) {
+// requirePermission returns refusal unless the access key has required on key. confirmAccess repeats the check.
+func (r *request) requirePermission(bucketName, key string, required permission, refusal error) error {
+	checkPermission := func() error {
+		if !allowsPrefix(r.accessKey, bucketName, key, required) {
 			return refusal
 		}
 		return nil
 	}
-	r.readChecks = append(r.readChecks, checkRead)
-	return checkRead()
+	r.permissionChecks = append(r.permissionChecks, checkPermission)
+	return checkPermission()
 }
 
 func (r *request) checkScopes() error {
@@ -238,7 +244,7 @@ func allowsPrefix(accessKey *clusterpb.AccessKey, bucketName, keyPrefix string, 
 			return true
 		}
 	}
-	return len(accessKey.Scopes) == 0
+	return len(accessKey.Scopes) == 0 && (permissions != permissionBypass || accessKey.BypassGovernance)
 }
 
 // allowsAnyKey reports whether accessKey has one of permissions on some key of the bucket.
@@ -254,5 +260,6 @@ func allowsAnyKey(accessKey *clusterpb.AccessKey, bucketName string, permissions
 func coversBucket(scope *clusterpb.Scope, bucketName string, permissions permission) bool {
 	return (scope.Bucket == "" || scope.Bucket == bucketName) &&
 		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0 ||
-			(scope.Write || scope.Put) && permissions&permissionPut != 0)
+			(scope.Write || scope.Put) && permissions&permissionPut != 0 || scope.DeleteVersions && permissions&permissionVersions != 0 ||
+			scope.Lock && permissions&permissionLock != 0 || scope.BypassGovernance && permissions&permissionBypass != 0)
 }

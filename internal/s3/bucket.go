@@ -31,9 +31,9 @@ func (r *request) createBucket() error {
 	if !isValidBucketName(r.bucketName) {
 		return errInvalidBucketName
 	}
-	var tags []*clusterpb.Tag
+	requested := &clusterpb.Bucket{Name: r.bucketName, Owner: r.accessKey.Owner}
 	err := r.readCheckedXML(maxConfigurationBytes, func(document []byte) (err error) {
-		tags, err = r.parseBucketConfiguration(document)
+		requested.Tags, err = r.parseBucketConfiguration(document)
 		return err
 	})
 	if err != nil {
@@ -42,7 +42,14 @@ func (r *request) createBucket() error {
 	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
 		return errOutOfScope
 	}
-	if err := r.claimBucketName(tags); err != nil {
+	if err := r.addRequestedObjectLock(requested); err != nil {
+		return err
+	}
+	bucket, err := r.claimBucketName(requested)
+	if err == nil && requested.ObjectLock != nil {
+		err = r.store.ApplyConfiguration(r.ctx, bucket)
+	}
+	if err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
@@ -50,25 +57,27 @@ func (r *request) createBucket() error {
 }
 
 // claimBucketName creates the bucket. Creating one's own bucket again succeeds and changes nothing, as in
-// S3's us-east-1, unless the request has tags that differ from the bucket's.
-func (r *request) claimBucketName(tags []*clusterpb.Tag) error {
+// S3's us-east-1, unless the request has tags or object lock that the bucket lacks.
+func (r *request) claimBucketName(requested *clusterpb.Bucket) (*clusterpb.Bucket, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
 	defer cancel()
 	for {
-		if _, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner, tags...); !errors.Is(err, cluster.ErrBucketExists) {
-			return err
+		if bucket, err := r.buckets.AddBucket(ctx, requested); !errors.Is(err, cluster.ErrBucketExists) {
+			return bucket, err
 		}
 		if err := r.refreshMap(); err != nil {
-			return err
+			return nil, err
 		}
 		switch existing := r.clusterMap.FindBucket(r.bucketName); {
 		case existing == nil: // It was deleted after the refusal.
 		case existing.Owner != r.accessKey.Owner:
-			return errBucketAlreadyExists
-		case len(tags) > 0 && !slices.EqualFunc(tags, existing.Tags, isSameTag):
-			return errBucketAlreadyOwned
+			return nil, errBucketAlreadyExists
+		case len(requested.Tags) > 0 && !slices.EqualFunc(requested.Tags, existing.Tags, isSameTag):
+			return nil, errBucketAlreadyOwned
+		case requested.ObjectLock != nil && existing.ObjectLock == nil:
+			return nil, errBucketAlreadyOwned.withMessage("You already own this bucket, and it has no object lock. Add it with PutObjectLockConfiguration.")
 		default:
-			return nil
+			return existing, nil
 		}
 	}
 }

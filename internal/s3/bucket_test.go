@@ -18,11 +18,11 @@ type releasedNameTable struct {
 	attemptCount int
 }
 
-func (b *releasedNameTable) CreateBucket(_ context.Context, name, owner string, _ ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
+func (b *releasedNameTable) AddBucket(_ context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error) {
 	if b.attemptCount++; b.attemptCount == 1 {
 		return nil, cluster.ErrBucketExists
 	}
-	return &clusterpb.Bucket{Name: name, Owner: owner}, nil
+	return bucket, nil
 }
 
 func TestCreateBucketSucceedsIfNameIsReleasedDuringRequest(t *testing.T) {

@@ -114,6 +114,9 @@ func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Met
 	case r.getHeader("X-Amz-Tagging") != "":
 		err = errInvalidRequest.withMessage("x-amz-tagging on a copy requires x-amz-tagging-directive: REPLACE.")
 	}
+	if err == nil { // A copy does not inherit the lock of its source.
+		metadata.Lock, err = r.parseLockHeaders(r.http.Header)
+	}
 	return metadata, err
 }
 
@@ -187,7 +190,7 @@ func (r *request) authorizeCopySource() (address object.Address, err error) {
 	if err != nil {
 		return address, err
 	}
-	return address, r.requireRead(bucketName, key, errOutOfScope)
+	return address, r.requirePermission(bucketName, key, permissionRead, errOutOfScope)
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {

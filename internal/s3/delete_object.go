@@ -33,13 +33,18 @@ func (r *request) deleteObject() error {
 // deleteAddress returns the ID of the delete marker that it added or removed, or "".
 func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
 	switch {
-	case address.VersionID == "" || !isScoped(r.accessKey):
+	case address.VersionID != "" && allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionVersions):
+		conditions.BypassesGovernance = r.bypassesGovernance(address.Key)
+	case !allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionWrite):
+		return "", errOutOfScope
+	case address.VersionID == "":
 	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
 		return "", r.deleteUnversioned(address, conditions)
 	default:
-		return "", errScopedKey
+		return "", errVersionOutOfScope
 	}
-	return r.store.DeleteWithMarker(r.ctx, address, conditions)
+	markerID, err = r.store.DeleteWithMarker(r.ctx, address, conditions)
+	return markerID, r.explainLockError(err, address.Key)
 }
 
 // deleteUnversioned deletes the null version only if the range confirms that the bucket has no other versions.
@@ -48,7 +53,7 @@ func (r *request) deleteUnversioned(address object.Address, conditions object.Co
 	case !errors.Is(err, object.ErrBucketVersioned):
 		return err
 	case isScoped(r.accessKey):
-		return errScopedKey
+		return errVersionOutOfScope
 	default:
 		return flow.ErrConcurrentChange
 	}
@@ -155,7 +160,7 @@ func (r *request) deleteEntry(entry *deleteEntry) (err error) {
 	switch {
 	case entry.fields.hasChild("Size") || entry.fields.hasChild("LastModifiedTime"):
 		return errNotImplemented.withMessage("The conditions Size and LastModifiedTime are not supported.")
-	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite):
+	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, r.operation.permissions):
 		return errOutOfScope
 	case preconditions{ifMatch: etag}.revealsObject() && !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionRead):
 		return errConditionOutOfScope

@@ -32,7 +32,11 @@ var (
 	errAccessDenied           = &apiError{403, "AccessDenied", "Access denied."}
 	errOutOfScope             = &apiError{403, "AccessDenied", "No scope of the access key permits this request."}
 	errConditionOutOfScope    = &apiError{403, "AccessDenied", "A condition on an ETag or a date requires a scope that can read the key."}
-	errScopedKey              = &apiError{403, "AccessDenied", "Deleting or tagging a version by its ID, and changing versioning or lifecycle rules, require an access key without scopes."}
+	errScopedKey              = &apiError{403, "AccessDenied", "Changing versioning, lifecycle rules or object lock requires an access key without scopes."}
+	errVersionOutOfScope      = &apiError{403, "AccessDenied", "Deleting or tagging a version by its ID requires a scope with the right to delete versions."}
+	errLockOutOfScope         = &apiError{403, "AccessDenied", "Setting a retention or a legal hold requires a scope with the right to lock."}
+	errLocked                 = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version."}
+	errBypassDenied           = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version, and the access key has no right to bypass governance retention."}
 	errCORSForbidden          = &apiError{403, "AccessForbidden", "No CORS rule of the bucket permits this origin, method and set of headers."}
 	errMalformedAuthorization = &apiError{400, "AuthorizationHeaderMalformed", ""}
 	errMalformedPresignedURL  = &apiError{400, "AuthorizationQueryParametersError", ""}
@@ -49,6 +53,7 @@ var (
 	errInvalidAccessKeyID     = &apiError{403, "InvalidAccessKeyId", "The access key does not exist or was revoked."}
 	errInvalidArgument        = &apiError{400, "InvalidArgument", ""}
 	errInvalidBucketName      = &apiError{400, "InvalidBucketName", "A bucket name has 3 to 63 lower-case letters, digits, hyphens and dots, each label starts and ends with a letter or digit, and it is not an IP address."}
+	errInvalidBucketState     = &apiError{409, "InvalidBucketState", "Object lock requires that versioning is enabled, and stays enabled."}
 	errInvalidDigest          = &apiError{400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes."}
 	errInvalidLocation        = &apiError{400, "InvalidLocationConstraint", ""}
 	errInvalidPart            = &apiError{400, "InvalidPart", "A listed part was not uploaded, or has another ETag or checksum."}
@@ -56,6 +61,7 @@ var (
 	errInvalidPolicy          = &apiError{400, "InvalidPolicyDocument", ""}
 	errInvalidRange           = &apiError{416, "InvalidRange", "The range is outside the object."}
 	errInvalidRequest         = &apiError{400, "InvalidRequest", ""}
+	errInvalidRetentionPeriod = &apiError{400, "InvalidRetentionPeriod", ""}
 	errInvalidStorageClass    = &apiError{400, "InvalidStorageClass", ""}
 	errInvalidTag             = &apiError{400, "InvalidTag", ""}
 	errInvalidURI             = &apiError{400, "InvalidURI", ""}
@@ -72,6 +78,8 @@ var (
 	errNoSuchCORS             = &apiError{404, "NoSuchCORSConfiguration", "The bucket has no CORS configuration."}
 	errNoSuchKey              = &apiError{404, "NoSuchKey", "The key does not exist."}
 	errNoSuchLifecycle        = &apiError{404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."}
+	errNoSuchLock             = &apiError{404, "NoSuchObjectLockConfiguration", ""}
+	errNoBucketLock           = &apiError{404, "ObjectLockConfigurationNotFoundError", "The bucket has no object lock configuration."}
 	errNoSuchTagSet           = &apiError{404, "NoSuchTagSet", "The bucket has no tags."}
 	errNoSuchVersion          = &apiError{404, "NoSuchVersion", "The key has no object with this version ID."}
 	errNoSuchUpload           = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}
@@ -105,6 +113,10 @@ var errorTranslations = [...]struct {
 	{object.ErrPartTooSmall, errEntityTooSmall},
 	{object.ErrSizeMismatch, errInvalidRequest.withMessage("The parts do not add up to x-amz-mp-object-size.")},
 	{object.ErrInvalidVersionMarker, errInvalidArgument.withMessage("version-id-marker is neither a NextVersionIdMarker nor the ID of an existing version of key-marker.")},
+	{object.ErrLocked, errLocked},
+	{object.ErrObjectLockDisabled, errObjectLockDisabled},
+	{object.ErrRetentionUndecided, errSlowDown.withMessage("The version has a lock, and the gateway cannot confirm whether its retention has ended.")},
+	{cluster.ErrObjectLockConflict, errInvalidBucketState},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},
 	{sigv4.ErrAnonymous, errAccessDenied.withMessage("")},

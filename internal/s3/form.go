@@ -34,7 +34,7 @@ func (r *request) postObject() error {
 	if err := r.checkRequest(header); err != nil {
 		return err
 	}
-	metadata, err := r.parseMetadataAndTags(header)
+	metadata, err := r.parseNewObject(header)
 	if err != nil {
 		return err
 	}

@@ -151,6 +151,7 @@ func (o *objectResponse) writeHeaders() {
 	r.setMetadataHeaders(o.info.Metadata, o.overrides)
 	r.setVersionHeader(o.info)
 	r.setExpirationHeader(o.info)
+	r.setLockHeaders(o.info.Metadata.Lock)
 	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 {
 		r.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}

@@ -33,7 +33,9 @@ var (
 	bodyWrites  = []string{
 		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
 		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
+		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold",
 	}
+	creations    = []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}
 	conditionals = slices.Concat(objectReads, []string{"PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"})
 )
 
@@ -71,8 +73,14 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Source-Expected-Bucket-Owner":    {operations: copies},
 	"X-Amz-Metadata-Directive":              {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
 
-	"X-Amz-Tagging":           {operations: []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}, allowsEmpty: true},
+	"X-Amz-Tagging":           {operations: creations, allowsEmpty: true},
 	"X-Amz-Tagging-Directive": {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
+
+	lockModeHeader:    {operations: creations, allowsEmpty: true},
+	retainUntilHeader: {operations: creations, allowsEmpty: true},
+	legalHoldHeader:   {operations: creations, allowsEmpty: true},
+	bypassHeader:      {values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
+	bucketLockHeader:  {operations: []string{"CreateBucket"}, values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
 
 	"X-Amz-Expected-Bucket-Owner":     {},
 	"X-Amz-Website-Redirect-Location": {allowsEmpty: true},
@@ -86,7 +94,6 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Acl":                         {values: []string{"private", "public-read", "bucket-owner-read", "bucket-owner-full-control"}, allowsEmpty: true},
 	"X-Amz-Storage-Class":               {values: []string{storageClass}, errValue: errInvalidStorageClass, allowsEmpty: true},
 	"X-Amz-Bucket-Namespace":            {values: []string{"global"}, allowsEmpty: true},
-	"X-Amz-Bucket-Object-Lock-Enabled":  {values: []string{"false"}, allowsEmpty: true},
 	"X-Amz-Object-Ownership":            {values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}, allowsEmpty: true},
 	"X-Amz-Object-Annotation-Directive": {allowsEmpty: true},
 	"X-Amz-Server-Side-Encryption":      {values: []string{}, allowsEmpty: true},
@@ -105,7 +112,7 @@ func isNeutralHeader(canonicalName string) bool {
 	switch feature {
 	case "Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Security-Token", "Signature", "Signedheaders": // The signature.
 	case "Api-Version", "Cf-Id", "Sdk-Invocation-Id", "Sdk-Request", "Te", "User-Agent": // The client or a proxy.
-	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer": // States that no object has.
+	case "Mfa", "Optional-Object-Attributes", "Request-Payer": // States that no object has.
 	default:
 		return !isAmzHeader
 	}

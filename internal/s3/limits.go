@@ -20,6 +20,9 @@ const (
 	maxTagValueLength    = 256
 	maxRuleIDLength      = 255
 
+	maxDefaultRetentionYears = 100
+	maxRetainUntilYear       = 9998 // Rounding must leave a year of four digits.
+
 	maxXMLBytes           = 4 << 20
 	maxXMLDepth           = 32
 	maxXMLAttributes      = 32

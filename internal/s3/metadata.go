@@ -17,11 +17,14 @@ const (
 	storageClass       = "STANDARD"
 )
 
-// parseMetadataAndTags returns everything in header that is stored with a new object.
-func (r *request) parseMetadataAndTags(header http.Header) (object.Metadata, error) {
+// parseNewObject returns everything in header that is stored with a new object.
+func (r *request) parseNewObject(header http.Header) (object.Metadata, error) {
 	metadata, err := parseMetadata(header)
 	if err == nil {
 		metadata.Tags, err = r.parseTaggingHeader(header)
+	}
+	if err == nil {
+		metadata.Lock, err = r.parseLockHeaders(header)
 	}
 	return metadata, err
 }

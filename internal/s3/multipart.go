@@ -11,7 +11,7 @@ import (
 )
 
 func (r *request) createUpload() error {
-	metadata, err := r.parseMetadataAndTags(r.http.Header)
+	metadata, err := r.parseNewObject(r.http.Header)
 	if err != nil {
 		return err
 	}

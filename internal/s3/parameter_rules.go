@@ -18,13 +18,17 @@ type parameterRule struct {
 }
 
 var (
-	objectListings = []string{"ListObjects", "ListObjectsV2", "ListObjectVersions"}
-	keyListings    = slices.Concat(objectListings, []string{"ListMultipartUploads"})
+	objectListings    = []string{"ListObjects", "ListObjectsV2", "ListObjectVersions"}
+	keyListings       = slices.Concat(objectListings, []string{"ListMultipartUploads"})
+	versionOperations = slices.Concat(objectReads, []string{
+		"DeleteObject", "GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging",
+		"GetObjectRetention", "PutObjectRetention", "GetObjectLegalHold", "PutObjectLegalHold",
+	})
 )
 
 // parameterRules has every query parameter except sub-resources, response overrides and presigned headers.
 var parameterRules = map[string]parameterRule{
-	"versionId":  {operations: slices.Concat(objectReads, []string{"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "DeleteObject"}), errEmpty: errInvalidArgument},
+	"versionId":  {operations: versionOperations, errEmpty: errInvalidArgument},
 	"partNumber": {operations: []string{"GetObject", "HeadObject", "UploadPart", "UploadPartCopy"}, errEmpty: errInvalidArgument},
 	"uploadId":   {operations: []string{"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListParts"}, errEmpty: errNoSuchUpload},
 

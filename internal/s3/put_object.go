@@ -8,7 +8,7 @@ import (
 )
 
 func (r *request) putObject() error {
-	metadata, err := r.parseMetadataAndTags(r.http.Header)
+	metadata, err := r.parseNewObject(r.http.Header)
 	if err != nil {
 		return err
 	}

@@ -40,8 +40,8 @@ type request struct {
 	accessKey     *clusterpb.AccessKey
 	bucket        *clusterpb.Bucket
 	conditions    preconditions
-	// readChecks cover the keys that a change reveals: its source, and its target if it has a condition.
-	readChecks []func() error
+	// permissionChecks cover the keys that a change reveals: its source, and its target if it has a condition.
+	permissionChecks []func() error
 
 	payload      payload
 	isBodyOpened bool

@@ -58,17 +58,20 @@ func (r *request) buildTraceRecord(key string, err error, duration time.Duration
 
 // logDeletion logs the deletion of key, or of the bucket if key is empty, unless err shows that it had no effect.
 func (r *request) logDeletion(key string, err error, versionAttributes ...slog.Attr) {
-	outcome := "deleted"
-	if err != nil {
-		if translateError(err).status != http.StatusInternalServerError {
-			return
-		}
-		outcome = "unknown"
+	if outcome, hasEffect := describeOutcome(err, "deleted"); hasEffect {
+		r.logChange("S3 deletion", slog.String("key", key), outcome, versionAttributes...)
 	}
-	r.logChange("S3 deletion", slog.String("key", key), outcome, versionAttributes...)
 }
 
-// logConfiguration logs a change of the bucket's versioning state or lifecycle rules. One that has failed may apply later.
+// describeOutcome returns the logged outcome of a mutation of the index. hasEffect is false if err shows that it had none.
+func describeOutcome(err error, success string) (outcome string, hasEffect bool) {
+	if err == nil {
+		return success, true
+	}
+	return "unknown", translateError(err).status == http.StatusInternalServerError
+}
+
+// logConfiguration logs a change of the bucket's configuration. One that has failed may apply later.
 func (r *request) logConfiguration(configuration slog.Attr, err error) {
 	outcome := "applied"
 	if err != nil {

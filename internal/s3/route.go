@@ -132,7 +132,7 @@ func findSubresource(method string, query sigv4.Query) string {
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy"}
+var readSubresources = []string{"attributes", "cors", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "object-lock", "retention", "legal-hold"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -180,6 +180,10 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetRetention, permissionWrite}
 	case routeKey{http.MethodDelete, "lifecycle"}:
 		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "object-lock"}:
+		return operation{"GetObjectLockConfiguration", (*request).getObjectLockConfiguration, targetAnyKey, permissionAny}
+	case routeKey{http.MethodPut, "object-lock"}:
+		return operation{"PutObjectLockConfiguration", (*request).putObjectLockConfiguration, targetRetention, permissionWrite}
 	case routeKey{http.MethodGet, "tagging"}:
 		return operation{"GetBucketTagging", (*request).getBucketTagging, targetBucket, permissionAny}
 	case routeKey{http.MethodPut, "tagging"}:
@@ -187,7 +191,7 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 	case routeKey{http.MethodDelete, "tagging"}:
 		return operation{"DeleteBucketTagging", (*request).deleteBucketTagging, targetBucket, permissionWrite}
 	case routeKey{http.MethodPost, "delete"}:
-		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite}
+		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite | permissionVersions}
 	case routeKey{http.MethodPost, ""}:
 		return operation{"PostObject", (*request).postObject, targetForm, permissionPut}
 	}
@@ -207,6 +211,10 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 		return operation{"GetObjectAttributes", (*request).getObjectAttributes, targetKey, permissionRead}
 	case routeKey{http.MethodGet, "tagging"}:
 		return operation{"GetObjectTagging", (*request).getObjectTagging, targetKey, permissionRead}
+	case routeKey{http.MethodGet, "retention"}:
+		return operation{"GetObjectRetention", (*request).getObjectRetention, targetKey, permissionRead | permissionLock}
+	case routeKey{http.MethodGet, "legal-hold"}:
+		return operation{"GetObjectLegalHold", (*request).getObjectLegalHold, targetKey, permissionRead | permissionLock}
 	}
 	if r.query.Has("partNumber") {
 		return operation{}
@@ -218,11 +226,15 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 		}
 		return operation{"PutObject", (*request).putObject, targetKey, permissionPut}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite}
+		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite | permissionVersions}
 	case routeKey{http.MethodPut, "tagging"}:
 		return operation{"PutObjectTagging", (*request).putObjectTagging, targetKey, permissionWrite}
 	case routeKey{http.MethodDelete, "tagging"}:
 		return operation{"DeleteObjectTagging", (*request).deleteObjectTagging, targetKey, permissionWrite}
+	case routeKey{http.MethodPut, "retention"}:
+		return operation{"PutObjectRetention", (*request).putObjectRetention, targetKey, permissionLock}
+	case routeKey{http.MethodPut, "legal-hold"}:
+		return operation{"PutObjectLegalHold", (*request).putObjectLegalHold, targetKey, permissionLock}
 	case routeKey{http.MethodPost, "uploads"}:
 		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionPut}
 	}

@@ -22,7 +22,7 @@ type selfCopy struct {
 }
 
 func (c *selfCopy) keepsBytes() bool {
-	return c.algorithm == c.source.Checksum.Algorithm && slices.EqualFunc(c.metadata.Tags, c.source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
+	return c.metadata.Lock == nil && c.algorithm == c.source.Checksum.Algorithm && slices.EqualFunc(c.metadata.Tags, c.source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
 }
 
 // checkChanges refuses a copy that changes nothing, unless it restores the null version of a versioned bucket.

@@ -132,8 +132,8 @@ func (r *request) deleteObjectTagging() error { return r.storeObjectTags(nil, ht
 
 func (r *request) storeObjectTags(tags []*clusterpb.Tag, status int) error {
 	address := r.address()
-	if address.VersionID != "" && isScoped(r.accessKey) {
-		return errScopedKey // A tag can make a rule expire the version.
+	if address.VersionID != "" && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionVersions) {
+		return errVersionOutOfScope // A tag can make a rule expire the version.
 	}
 	versionID, err := r.store.SetTags(r.ctx, address, tags)
 	if err != nil {

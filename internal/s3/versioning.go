@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
 )
@@ -33,7 +34,9 @@ func (r *request) configureBucket(status int, description slog.Attr, modify func
 		return err
 	}
 	err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify)
-	r.logConfiguration(description, err)
+	if !errors.Is(err, cluster.ErrObjectLockConflict) {
+		r.logConfiguration(description, err)
+	}
 	if err != nil {
 		return err
 	}

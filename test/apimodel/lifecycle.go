@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,13 @@ func (w *Workload) createVersionedBucket() error {
 		return err
 	}
 	const enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-	return w.sendToBucket(versionedBucket, http.MethodPut, "?versioning", nil, []byte(enabled)).getError()
+	if err := w.sendToBucket(versionedBucket, http.MethodPut, "?versioning", nil, []byte(enabled)).getError(); err != nil {
+		return err
+	}
+	if result := w.enableObjectLock(); result.status != http.StatusNotImplemented {
+		return result.getError()
+	}
+	return nil
 }
 
 // putRules stores the rules again, which starts a scan.
@@ -75,7 +82,11 @@ func (w *Workload) deleteVersions(prefix string) error {
 		deletions.SetLimit(16)
 		for _, entry := range listed {
 			deletions.Go(func() error {
-				return w.sendToBucket(versionedBucket, http.MethodDelete, entry.Key+"?versionId="+entry.VersionID, nil, nil).getError()
+				path := entry.Key + "?versionId=" + entry.VersionID
+				if strings.HasPrefix(entry.Key, lockedPrefix) && entry.ETag != "" {
+					w.sendLegalHold(path, false) // After a failure, the deletion fails too.
+				}
+				return w.sendToBucket(versionedBucket, http.MethodDelete, path, nil, nil).getError()
 			})
 		}
 		if err := deletions.Wait(); err != nil {

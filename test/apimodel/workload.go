@@ -29,6 +29,8 @@ const (
 	partCopyIntervalFactor = 4
 	// expiryIntervalFactor does the same for the scans of the lifecycle rules.
 	expiryIntervalFactor = 16
+	// lockIntervalFactor does the same for the bursts of requests for locked versions.
+	lockIntervalFactor = 2
 )
 
 // Config describes the cluster and the load.
@@ -54,8 +56,10 @@ type Workload struct {
 	// Each kind of request has its own random source, so that one does not change the draws of another.
 	partCopyRandom, bucketRandom *rand.Rand
 	versionRandom, expiryRandom  *rand.Rand
+	lockRandom                   *rand.Rand
 	lastRuleTime                 time.Time
 	requestCount                 atomic.Uint64
+	hasObjectLock                atomic.Bool
 	unvisitedKeys                []*keyHistory
 
 	mutex      sync.Mutex
@@ -67,7 +71,12 @@ type Workload struct {
 	// versionedKeys are the histories of the keys in versionedBucket.
 	versionedKeys      []*keyHistory
 	activeVersionedKey *keyHistory
-	versions           map[string]version // by ETag
+	// lockedKeys are the histories of one version each, which is also in versionedBucket.
+	lockedKeys      []*keyHistory
+	activeLockedKey *keyHistory
+	// maxClockError bounds the difference between the cluster time and the workload's clock.
+	maxClockError time.Duration
+	versions      map[string]version // by ETag
 	// responseCounts counts the responses by kind of request and status.
 	responseCounts map[string]int
 	violations     []error
@@ -95,6 +104,7 @@ func New(config Config) *Workload {
 		clock:     history.NewClock(), random: rand.New(rand.NewPCG(config.Seed, 4)),
 		partCopyRandom: rand.New(rand.NewPCG(config.Seed, 5)), bucketRandom: rand.New(rand.NewPCG(config.Seed, 6)),
 		versionRandom: rand.New(rand.NewPCG(config.Seed, 7)), expiryRandom: rand.New(rand.NewPCG(config.Seed, 8)),
+		lockRandom: rand.New(rand.NewPCG(config.Seed, 9)), maxClockError: defaultMaxClockError,
 		versions: map[string]version{}, responseCounts: map[string]int{},
 	}
 }
@@ -131,6 +141,11 @@ func (w *Workload) Run(ctx context.Context) {
 			requests.Go(w.prepareVersionRequest(w.versionRandom))
 		}
 	})
+	repeat(w.lockRandom, lockIntervalFactor*w.config.MeanInterval, func() {
+		for range 1 + w.lockRandom.IntN(3) {
+			requests.Go(w.prepareLockRequest(w.lockRandom))
+		}
+	})
 	repeat(w.bucketRandom, w.config.MeanInterval, func() {
 		for range 1 + w.bucketRandom.IntN(3) {
 			requests.Go(w.prepareBucketRequest(w.bucketRandom))
@@ -154,12 +169,12 @@ func acquireHistory(active **keyHistory, all *[]*keyHistory, namePrefix string) 
 	return key
 }
 
-// visitKeys calls the matching function for all keys, buckets and versioned keys at once. After a failure, the
+// visitKeys calls the matching function for all keys, buckets, versioned keys and locked keys at once. After a failure, the
 // next call continues with those that failed.
-func (w *Workload) visitKeys(visitKey, visitBucket, visitVersionedKey func(*keyHistory) error) error {
+func (w *Workload) visitKeys(visitKey, visitBucket, visitVersionedKey, visitLockedKey func(*keyHistory) error) error {
 	keys := w.unvisitedKeys
 	if len(keys) == 0 {
-		keys = slices.Concat(w.keys, w.buckets, w.versionedKeys)
+		keys = slices.Concat(w.keys, w.buckets, w.versionedKeys, w.lockedKeys)
 	}
 	failures := make([]error, len(keys))
 	var requests sync.WaitGroup
@@ -169,6 +184,8 @@ func (w *Workload) visitKeys(visitKey, visitBucket, visitVersionedKey func(*keyH
 			visit = visitBucket
 		} else if slices.Contains(w.versionedKeys, key) {
 			visit = visitVersionedKey
+		} else if slices.Contains(w.lockedKeys, key) {
+			visit = visitLockedKey
 		}
 		requests.Go(func() { failures[index] = visit(key) })
 	}
@@ -189,7 +206,9 @@ func (w *Workload) ReadBack() error {
 			return result.getError()
 		}
 		return nil
-	}, w.readBucket, w.readAllVersions)
+	}, w.readBucket, w.readAllVersions, func(key *keyHistory) error {
+		return w.repeatRead(func() error { return w.readLock(key) })
+	})
 }
 
 // DeleteKeys checks that the lifecycle rule has acted, empties the buckets, and records nothing.
@@ -202,13 +221,14 @@ func (w *Workload) DeleteKeys() error {
 		return err
 	}
 	deleteKey := func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() }
-	return w.visitKeys(deleteKey, w.deleteBucketObject, func(*keyHistory) error { return nil })
+	skipKey := func(*keyHistory) error { return nil }
+	return w.visitKeys(deleteKey, w.deleteBucketObject, skipKey, skipKey)
 }
 
 // Check returns the wrong answers, and the keys and buckets that are not linearizable.
 func (w *Workload) Check() error {
 	violations := slices.Clone(w.violations)
-	for _, key := range slices.Concat(w.keys, w.buckets, w.versionedKeys) {
+	for _, key := range slices.Concat(w.keys, w.buckets, w.versionedKeys, w.lockedKeys) {
 		if err := checkSteps(key.steps); err != nil {
 			violations = append(violations, fmt.Errorf("%s: %w", key.name, err))
 		}

@@ -120,6 +120,9 @@ func (s *schedule) newRollingRestart() fault {
 func (s *schedule) newClockJump() fault {
 	members, _ := s.chooseNodes(len(s.members))
 	offset := chooseOne(s.random, []time.Duration{10 * time.Second, 10 * time.Minute, 400 * 24 * time.Hour}) * time.Duration(1-2*s.random.IntN(2))
+	if len(members) > 1 && offset.Abs() < time.Minute { // They may be most of the nodes of two sites, whose small steps the cluster time follows.
+		s.modelWorkload.AllowClockError(offset.Abs())
+	}
 	setOffset := func(offset time.Duration) {
 		s.updateFaults(members, func(_ *member, faults *node.Faults) { faults.ClockOffsetMs = offset.Milliseconds() })
 	}

@@ -172,12 +172,12 @@ func TestBodyMustMatchSignedHash(t *testing.T) {
 func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
 		c.put("key", "content")
-		for _, query := range []string{"acl", "acl=x", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
+		for _, query := range []string{"acl", "acl=x", "renameObject", "futureFeature=1", "uploads"} {
 			for _, method := range []string{"PUT", "DELETE"} {
 				c.send(method, "key", query, nil).expectError(501, "NotImplemented")
 			}
 		}
-		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read"} {
+		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-grant-read"} {
 			c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
 		}
 		c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")

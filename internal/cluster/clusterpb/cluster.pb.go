@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RetentionMode int32
+
+const (
+	RetentionMode_RETENTION_NONE       RetentionMode = 0
+	RetentionMode_RETENTION_GOVERNANCE RetentionMode = 1
+	RetentionMode_RETENTION_COMPLIANCE RetentionMode = 2
+)
+
+// Enum value maps for RetentionMode.
+var (
+	RetentionMode_name = map[int32]string{
+		0: "RETENTION_NONE",
+		1: "RETENTION_GOVERNANCE",
+		2: "RETENTION_COMPLIANCE",
+	}
+	RetentionMode_value = map[string]int32{
+		"RETENTION_NONE":       0,
+		"RETENTION_GOVERNANCE": 1,
+		"RETENTION_COMPLIANCE": 2,
+	}
+)
+
+func (x RetentionMode) Enum() *RetentionMode {
+	p := new(RetentionMode)
+	*p = x
+	return p
+}
+
+func (x RetentionMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (RetentionMode) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+}
+
+func (x RetentionMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionMode.Descriptor instead.
+func (RetentionMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type Versioning int32
 
 const (
@@ -54,11 +103,11 @@ func (x Versioning) String() string {
 }
 
 func (Versioning) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (Versioning) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
 }
 
 func (x Versioning) Number() protoreflect.EnumNumber {
@@ -67,7 +116,7 @@ func (x Versioning) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Versioning.Descriptor instead.
 func (Versioning) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 // RepackReason is why the records of a sealed extent should move, as of its last measurement.
@@ -118,11 +167,11 @@ func (x RepackReason) String() string {
 }
 
 func (RepackReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (RepackReason) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
 }
 
 func (x RepackReason) Number() protoreflect.EnumNumber {
@@ -131,7 +180,7 @@ func (x RepackReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepackReason.Descriptor instead.
 func (RepackReason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 type Node_State int32
@@ -167,11 +216,11 @@ func (x Node_State) String() string {
 }
 
 func (Node_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (Node_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
 }
 
 func (x Node_State) Number() protoreflect.EnumNumber {
@@ -219,11 +268,11 @@ func (x Drive_State) String() string {
 }
 
 func (Drive_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (Drive_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
 }
 
 func (x Drive_State) Number() protoreflect.EnumNumber {
@@ -268,11 +317,11 @@ func (x Group_State) String() string {
 }
 
 func (Group_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (Group_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
 }
 
 func (x Group_State) Number() protoreflect.EnumNumber {
@@ -314,11 +363,11 @@ func (x Bucket_State) String() string {
 }
 
 func (Bucket_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[6].Descriptor()
 }
 
 func (Bucket_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[6]
 }
 
 func (x Bucket_State) Number() protoreflect.EnumNumber {
@@ -363,11 +412,11 @@ func (x Extent_State) String() string {
 }
 
 func (Extent_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[6].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
 }
 
 func (Extent_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[6]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
 }
 
 func (x Extent_State) Number() protoreflect.EnumNumber {
@@ -376,7 +425,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type ErasureReport_Kind int32
@@ -421,11 +470,11 @@ func (x ErasureReport_Kind) String() string {
 }
 
 func (ErasureReport_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[8].Descriptor()
 }
 
 func (ErasureReport_Kind) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[8]
 }
 
 func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
@@ -434,7 +483,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -2202,13 +2251,15 @@ type Bucket struct {
 	CorsXml                     []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
 	Versioning                  Versioning             `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
 	LifecycleRules              []*LifecycleRule       `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
-	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
+	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning, lifecycle_rules or object_lock.
 	AppliedConfigurationVersion uint64                 `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
 	Tags                        []*Tag                 `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The lifecycle configuration's x-amz-transition-default-minimum-object-size.
 	TransitionMinimumSize string `protobuf:"bytes,20,opt,name=transition_minimum_size,json=transitionMinimumSize,proto3" json:"transition_minimum_size,omitempty"`
 	// The name under which the bucket was deleted, if a metadata recovery has restored it.
-	FormerName    string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	FormerName string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	// Once it is present, it stays, and versioning stays enabled. Needs release.ObjectLock.
+	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2341,6 +2392,74 @@ func (x *Bucket) GetFormerName() string {
 	return ""
 }
 
+func (x *Bucket) GetObjectLock() *ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
+// ObjectLockConfiguration allows locks on a bucket's versions. With a default mode, it has either days or years.
+type ObjectLockConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DefaultMode   RetentionMode          `protobuf:"varint,1,opt,name=default_mode,json=defaultMode,proto3,enum=tristore.cluster.RetentionMode" json:"default_mode,omitempty"`
+	DefaultDays   uint32                 `protobuf:"varint,2,opt,name=default_days,json=defaultDays,proto3" json:"default_days,omitempty"`
+	DefaultYears  uint32                 `protobuf:"varint,3,opt,name=default_years,json=defaultYears,proto3" json:"default_years,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLockConfiguration) Reset() {
+	*x = ObjectLockConfiguration{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLockConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLockConfiguration) ProtoMessage() {}
+
+func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
+func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
+	if x != nil {
+		return x.DefaultMode
+	}
+	return RetentionMode_RETENTION_NONE
+}
+
+func (x *ObjectLockConfiguration) GetDefaultDays() uint32 {
+	if x != nil {
+		return x.DefaultDays
+	}
+	return 0
+}
+
+func (x *ObjectLockConfiguration) GetDefaultYears() uint32 {
+	if x != nil {
+		return x.DefaultYears
+	}
+	return 0
+}
+
 type Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2351,7 +2470,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2482,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2495,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tag) GetKey() string {
@@ -2418,7 +2537,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2549,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2562,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -2575,7 +2694,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2706,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2719,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -2704,7 +2823,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2835,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2848,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Scope) GetBucket() string {
@@ -2838,7 +2957,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2969,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2982,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -3080,7 +3199,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3211,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3224,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -3133,7 +3252,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3264,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3277,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -3190,7 +3309,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3321,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3334,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3279,7 +3398,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3410,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3423,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3442,7 +3561,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3573,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3586,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3530,7 +3649,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3661,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3674,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3591,7 +3710,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3722,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3735,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3673,7 +3792,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3804,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3817,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -3727,7 +3846,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3858,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3871,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -3974,7 +4093,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x84\x05\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xd0\x05\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3994,11 +4113,17 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\x126\n" +
 	"\x17transition_minimum_size\x18\x14 \x01(\tR\x15transitionMinimumSize\x12\x1f\n" +
 	"\vformer_name\x18\x15 \x01(\tR\n" +
-	"formerName\" \n" +
+	"formerName\x12J\n" +
+	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
+	"objectLock\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"-\n" +
+	"\aDELETED\x10\x01\"\xa5\x01\n" +
+	"\x17ObjectLockConfiguration\x12B\n" +
+	"\fdefault_mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\vdefaultMode\x12!\n" +
+	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
+	"\rdefault_years\x18\x03 \x01(\rR\fdefaultYears\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\xdf\x05\n" +
@@ -4158,7 +4283,11 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12\x1d\n" +
 	"\n" +
-	"is_gradual\x18\x03 \x01(\bR\tisGradual*R\n" +
+	"is_gradual\x18\x03 \x01(\bR\tisGradual*W\n" +
+	"\rRetentionMode\x12\x12\n" +
+	"\x0eRETENTION_NONE\x10\x00\x12\x18\n" +
+	"\x14RETENTION_GOVERNANCE\x10\x01\x12\x18\n" +
+	"\x14RETENTION_COMPLIANCE\x10\x02*R\n" +
 	"\n" +
 	"Versioning\x12\x12\n" +
 	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +
@@ -4186,90 +4315,94 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(Versioning)(0),         // 0: tristore.cluster.Versioning
-	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
-	(Node_State)(0),         // 2: tristore.cluster.Node.State
-	(Drive_State)(0),        // 3: tristore.cluster.Drive.State
-	(Group_State)(0),        // 4: tristore.cluster.Group.State
-	(Bucket_State)(0),       // 5: tristore.cluster.Bucket.State
-	(Extent_State)(0),       // 6: tristore.cluster.Extent.State
-	(ErasureReport_Kind)(0), // 7: tristore.cluster.ErasureReport.Kind
-	(*MapUpdate)(nil),       // 8: tristore.cluster.MapUpdate
-	(*Header)(nil),          // 9: tristore.cluster.Header
-	(*RecoveredSpan)(nil),   // 10: tristore.cluster.RecoveredSpan
-	(*DanglingEntries)(nil), // 11: tristore.cluster.DanglingEntries
-	(*Site)(nil),            // 12: tristore.cluster.Site
-	(*Settings)(nil),        // 13: tristore.cluster.Settings
-	(*Node)(nil),            // 14: tristore.cluster.Node
-	(*Binary)(nil),          // 15: tristore.cluster.Binary
-	(*Roles)(nil),           // 16: tristore.cluster.Roles
-	(*Drive)(nil),           // 17: tristore.cluster.Drive
-	(*DriveReport)(nil),     // 18: tristore.cluster.DriveReport
-	(*FormerSlot)(nil),      // 19: tristore.cluster.FormerSlot
-	(*Group)(nil),           // 20: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 21: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 22: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 23: tristore.cluster.Cell
-	(*Bucket)(nil),          // 24: tristore.cluster.Bucket
-	(*Tag)(nil),             // 25: tristore.cluster.Tag
-	(*LifecycleRule)(nil),   // 26: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),       // 27: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 28: tristore.cluster.Scope
-	(*Extent)(nil),          // 29: tristore.cluster.Extent
-	(*SalvagedShard)(nil),   // 30: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),    // 31: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),    // 32: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 33: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 34: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 35: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),   // 36: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),    // 37: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),       // 38: tristore.cluster.ClockStep
+	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
+	(Versioning)(0),                 // 1: tristore.cluster.Versioning
+	(RepackReason)(0),               // 2: tristore.cluster.RepackReason
+	(Node_State)(0),                 // 3: tristore.cluster.Node.State
+	(Drive_State)(0),                // 4: tristore.cluster.Drive.State
+	(Group_State)(0),                // 5: tristore.cluster.Group.State
+	(Bucket_State)(0),               // 6: tristore.cluster.Bucket.State
+	(Extent_State)(0),               // 7: tristore.cluster.Extent.State
+	(ErasureReport_Kind)(0),         // 8: tristore.cluster.ErasureReport.Kind
+	(*MapUpdate)(nil),               // 9: tristore.cluster.MapUpdate
+	(*Header)(nil),                  // 10: tristore.cluster.Header
+	(*RecoveredSpan)(nil),           // 11: tristore.cluster.RecoveredSpan
+	(*DanglingEntries)(nil),         // 12: tristore.cluster.DanglingEntries
+	(*Site)(nil),                    // 13: tristore.cluster.Site
+	(*Settings)(nil),                // 14: tristore.cluster.Settings
+	(*Node)(nil),                    // 15: tristore.cluster.Node
+	(*Binary)(nil),                  // 16: tristore.cluster.Binary
+	(*Roles)(nil),                   // 17: tristore.cluster.Roles
+	(*Drive)(nil),                   // 18: tristore.cluster.Drive
+	(*DriveReport)(nil),             // 19: tristore.cluster.DriveReport
+	(*FormerSlot)(nil),              // 20: tristore.cluster.FormerSlot
+	(*Group)(nil),                   // 21: tristore.cluster.Group
+	(*FormerDrive)(nil),             // 22: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),                // 23: tristore.cluster.SlotMove
+	(*Cell)(nil),                    // 24: tristore.cluster.Cell
+	(*Bucket)(nil),                  // 25: tristore.cluster.Bucket
+	(*ObjectLockConfiguration)(nil), // 26: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 27: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 28: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 29: tristore.cluster.AccessKey
+	(*Scope)(nil),                   // 30: tristore.cluster.Scope
+	(*Extent)(nil),                  // 31: tristore.cluster.Extent
+	(*SalvagedShard)(nil),           // 32: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 33: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 34: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 35: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 36: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 37: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 38: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 39: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 40: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	14, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	17, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	20, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	23, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	24, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	27, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	12, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	13, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	11, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	10, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	37, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
-	16, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	2,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	15, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	3,  // 15: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	19, // 16: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
-	4,  // 17: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	22, // 18: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	21, // 19: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	5,  // 20: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	0,  // 21: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	26, // 22: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	25, // 23: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	25, // 24: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	28, // 25: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	6,  // 26: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	1,  // 27: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	31, // 28: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	30, // 29: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	33, // 30: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 31: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 32: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 33: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	38, // 34: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	15, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	18, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	21, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	24, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	25, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	29, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	13, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	14, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	12, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	11, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
+	39, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	17, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	3,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	16, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	4,  // 15: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	20, // 16: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
+	5,  // 17: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	23, // 18: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	22, // 19: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	6,  // 20: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	1,  // 21: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	28, // 22: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	27, // 23: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	26, // 24: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	0,  // 25: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	27, // 26: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	30, // 27: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	7,  // 28: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 29: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	33, // 30: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	32, // 31: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	35, // 32: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 33: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 34: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 35: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	40, // 36: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4277,14 +4410,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   31,
+			NumEnums:      9,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,15 +131,20 @@ func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequ
 	return response.Extents, c.RequireMapVersion(ctx, response.MapVersion)
 }
 
-// CreateBucket implements cluster.BucketTable.
+// CreateBucket is AddBucket for a bucket without a configuration.
 func (c *Client) CreateBucket(ctx context.Context, name, owner string, tags ...*clusterpb.Tag) (*clusterpb.Bucket, error) {
-	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner, Tags: tags}}}
+	return c.AddBucket(ctx, &clusterpb.Bucket{Name: name, Owner: owner, Tags: tags})
+}
+
+// AddBucket implements cluster.BucketTable.
+func (c *Client) AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error) {
+	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket.CloneVT()}}
 	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
 	if err != nil {
 		return nil, err
 	}
 	// Another client may have deleted the bucket already, and the map may have dropped it.
-	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: name, Owner: owner, State: clusterpb.Bucket_DELETED}), nil
+	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: bucket.Name, Owner: bucket.Owner, State: clusterpb.Bucket_DELETED}), nil
 }
 
 // MarkBucketDeleted implements cluster.BucketTable. A bucket that is already deleted is not an error.
@@ -187,6 +192,9 @@ func (c *Client) ModifyBucket(ctx context.Context, bucketID uint64, modify func(
 			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
 		}
 		modify(bucket)
+		if bucket.ObjectLock != nil && bucket.Versioning != clusterpb.Versioning_VERSIONING_ENABLED {
+			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrObjectLockConflict)
+		}
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 	return bucket, err

@@ -43,6 +43,17 @@ func (c *Client) ResetTime(ctx context.Context, requesterKeyID string) (*control
 	return callLeader(ctx, c, control.ResetTimeMethod, request)
 }
 
+// ReadConfirmedTime returns the earlier of this node's cluster time and the control leader's, which a jump of either
+// monotonic clock alone does not advance. It needs release.ObjectLock.
+func (c *Client) ReadConfirmedTime(ctx context.Context) (time.Time, error) {
+	record, err := callLeader(ctx, c, control.ReadTimeMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
+	if err != nil {
+		return time.Time{}, err
+	}
+	now, err := c.WaitForTime(ctx)
+	return time.UnixMilli(min(now.UnixMilli(), record.TimeMs)), err
+}
+
 // siteTimes holds the clocks of sites that disagree.
 type siteTimes struct {
 	timesNs    []int64

@@ -49,6 +49,19 @@ func (l *leader) resetTime(ctx context.Context, request *controlpb.ResetTimeRequ
 	}
 }
 
+// readTime returns the cluster time, or fails while the leader does not know it.
+func (l *leader) readTime(context.Context, *controlpb.StatusRequest) (*controlpb.TimeRecord, error) {
+	source := l.timeSource
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	source.discardTimeAfterPause()
+	nowNs, timeEpoch := source.ReadWithEpoch()
+	if nowNs == 0 {
+		return nil, errors.New("the control leader does not know the cluster time")
+	}
+	return &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}, nil
+}
+
 // planReset returns the header of m after a reset, and the times before and after it.
 func (s *timeSource) planReset(m *cluster.Map) (*clusterpb.Header, *controlpb.ResetTimeResponse, error) {
 	timeNs := s.readWallTimeNs(m)

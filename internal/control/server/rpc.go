@@ -58,6 +58,7 @@ func (s *Server) registerHandlers() {
 	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).serveDeletionState)
 	handleOnLeader(s, control.GetStatusMethod, (*leader).getStatus)
 	handleOnLeader(s, control.ConfirmArchiveMethod, (*leader).confirmArchive)
+	handleOnLeader(s, control.ReadTimeMethod, (*leader).readTime)
 	handleOnLeader(s, control.ResetTimeMethod, (*leader).resetTime)
 }
 
@@ -70,6 +71,7 @@ func (s *Server) unregisterHandlers() {
 	control.ReadDeletionStateMethod.Unregister(s.transport)
 	control.GetStatusMethod.Unregister(s.transport)
 	control.ConfirmArchiveMethod.Unregister(s.transport)
+	control.ReadTimeMethod.Unregister(s.transport)
 	control.ResetTimeMethod.Unregister(s.transport)
 }
 

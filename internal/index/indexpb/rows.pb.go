@@ -68,7 +68,7 @@ func (x BucketMarker_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BucketMarker_State.Descriptor instead.
 func (BucketMarker_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Object is the row of a key. Fields 1 to 6 are its summary: a listing copies them as a prefix of
@@ -99,9 +99,10 @@ type Object struct {
 	FirstModifiedMs    int64 `protobuf:"varint,30,opt,name=first_modified_ms,json=firstModifiedMs,proto3" json:"first_modified_ms,omitempty"`
 	HasProvisionalTime bool  `protobuf:"varint,31,opt,name=has_provisional_time,json=hasProvisionalTime,proto3" json:"has_provisional_time,omitempty"` // Only the mutations of release 0.4.0 set it. Readers ignore it.
 	// The range sets the next three fields, which need release.FinalTimes.
-	RestoredMs        int64 `protobuf:"varint,32,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`                        // When the version last became current again, or returned after its deletion.
-	HasAmbiguousTime  bool  `protobuf:"varint,33,opt,name=has_ambiguous_time,json=hasAmbiguousTime,proto3" json:"has_ambiguous_time,omitempty"`    // The version is restored, and another of its key may have been read with its second.
-	NoncurrentSinceMs int64 `protobuf:"varint,34,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // When the version was superseded. Zero for a current version and for a delete marker.
+	RestoredMs        int64       `protobuf:"varint,32,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`                        // When the version last became current again, or returned after its deletion.
+	HasAmbiguousTime  bool        `protobuf:"varint,33,opt,name=has_ambiguous_time,json=hasAmbiguousTime,proto3" json:"has_ambiguous_time,omitempty"`    // The version is restored, and another of its key may have been read with its second.
+	NoncurrentSinceMs int64       `protobuf:"varint,34,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // When the version was superseded. Zero for a current version and for a delete marker.
+	Lock              *ObjectLock `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                                       // The range sets it. Needs release.ObjectLock.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -297,6 +298,127 @@ func (x *Object) GetNoncurrentSinceMs() int64 {
 	return 0
 }
 
+func (x *Object) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+// ObjectLock prevents the deletion of a version.
+type ObjectLock struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Mode          clusterpb.RetentionMode `protobuf:"varint,1,opt,name=mode,proto3,enum=tristore.cluster.RetentionMode" json:"mode,omitempty"`
+	RetainUntil   *ClockReading           `protobuf:"bytes,2,opt,name=retain_until,json=retainUntil,proto3" json:"retain_until,omitempty"`  // Absent without a mode. The retention ends once both of its times have passed.
+	LegalHold     *bool                   `protobuf:"varint,3,opt,name=legal_hold,json=legalHold,proto3,oneof" json:"legal_hold,omitempty"` // Absent if it was never set.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLock) Reset() {
+	*x = ObjectLock{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLock) ProtoMessage() {}
+
+func (x *ObjectLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLock.ProtoReflect.Descriptor instead.
+func (*ObjectLock) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ObjectLock) GetMode() clusterpb.RetentionMode {
+	if x != nil {
+		return x.Mode
+	}
+	return clusterpb.RetentionMode(0)
+}
+
+func (x *ObjectLock) GetRetainUntil() *ClockReading {
+	if x != nil {
+		return x.RetainUntil
+	}
+	return nil
+}
+
+func (x *ObjectLock) GetLegalHold() bool {
+	if x != nil && x.LegalHold != nil {
+		return *x.LegalHold
+	}
+	return false
+}
+
+// ClockReading is an instant in the cluster time, and in the elapsed time of cluster.ClockHistory, which has no steps.
+type ClockReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockReading) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ClockReading) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -307,7 +429,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +441,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +454,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Header) GetName() string {
@@ -361,7 +483,7 @@ type ObjectPart struct {
 
 func (x *ObjectPart) Reset() {
 	*x = ObjectPart{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +495,7 @@ func (x *ObjectPart) String() string {
 func (*ObjectPart) ProtoMessage() {}
 
 func (x *ObjectPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +508,7 @@ func (x *ObjectPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectPart.ProtoReflect.Descriptor instead.
 func (*ObjectPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObjectPart) GetNumber() uint32 {
@@ -420,13 +542,14 @@ type Upload struct {
 	ChecksumAlgorithm uint32                 `protobuf:"varint,5,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumType      uint32                 `protobuf:"varint,6,opt,name=checksum_type,json=checksumType,proto3" json:"checksum_type,omitempty"`
 	Tags              []*clusterpb.Tag       `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	Lock              *ObjectLock            `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"` // What the completion requests. Needs release.ObjectLock.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +561,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +574,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -503,6 +626,13 @@ func (x *Upload) GetTags() []*clusterpb.Tag {
 	return nil
 }
 
+func (x *Upload) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
 // Part is the row of one part of an incomplete upload.
 type Part struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +650,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +662,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +675,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -615,7 +745,7 @@ type BucketMarker struct {
 
 func (x *BucketMarker) Reset() {
 	*x = BucketMarker{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +757,7 @@ func (x *BucketMarker) String() string {
 func (*BucketMarker) ProtoMessage() {}
 
 func (x *BucketMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +770,7 @@ func (x *BucketMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketMarker.ProtoReflect.Descriptor instead.
 func (*BucketMarker) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BucketMarker) GetState() BucketMarker_State {
@@ -672,7 +802,7 @@ type WriterResults struct {
 
 func (x *WriterResults) Reset() {
 	*x = WriterResults{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +814,7 @@ func (x *WriterResults) String() string {
 func (*WriterResults) ProtoMessage() {}
 
 func (x *WriterResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +827,7 @@ func (x *WriterResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterResults.ProtoReflect.Descriptor instead.
 func (*WriterResults) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriterResults) GetWriterId() uint64 {
@@ -753,7 +883,7 @@ type RaisedTime struct {
 
 func (x *RaisedTime) Reset() {
 	*x = RaisedTime{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +895,7 @@ func (x *RaisedTime) String() string {
 func (*RaisedTime) ProtoMessage() {}
 
 func (x *RaisedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +908,7 @@ func (x *RaisedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaisedTime.ProtoReflect.Descriptor instead.
 func (*RaisedTime) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaisedTime) GetSequence() uint64 {
@@ -806,7 +936,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +948,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +961,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResultRecord) GetCheckpointNumber() uint64 {
@@ -858,7 +988,7 @@ type EpochFloor struct {
 
 func (x *EpochFloor) Reset() {
 	*x = EpochFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1000,7 @@ func (x *EpochFloor) String() string {
 func (*EpochFloor) ProtoMessage() {}
 
 func (x *EpochFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1013,7 @@ func (x *EpochFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochFloor.ProtoReflect.Descriptor instead.
 func (*EpochFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochFloor) GetEpoch() uint64 {
@@ -908,7 +1038,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1050,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1063,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TimeFloor) GetTimeMs() int64 {
@@ -966,17 +1096,18 @@ func (x *TimeFloor) GetNextTimeEpoch() uint64 {
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
 type BucketConfiguration struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Version              uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
-	Versioning           clusterpb.Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
-	LifecycleRulesDigest uint64                 `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
+	state                protoimpl.MessageState             `protogen:"open.v1"`
+	Version              uint64                             `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
+	Versioning           clusterpb.Versioning               `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRulesDigest uint64                             `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
+	ObjectLock           *clusterpb.ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BucketConfiguration) Reset() {
 	*x = BucketConfiguration{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1119,7 @@ func (x *BucketConfiguration) String() string {
 func (*BucketConfiguration) ProtoMessage() {}
 
 func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1132,7 @@ func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
 func (*BucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketConfiguration) GetVersion() uint64 {
@@ -1025,6 +1156,13 @@ func (x *BucketConfiguration) GetLifecycleRulesDigest() uint64 {
 	return 0
 }
 
+func (x *BucketConfiguration) GetObjectLock() *clusterpb.ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
 // VersionNumber is an Object.version_number: the target of a lookup row, or the last one that a range assigned.
 type VersionNumber struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1035,7 +1173,7 @@ type VersionNumber struct {
 
 func (x *VersionNumber) Reset() {
 	*x = VersionNumber{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1185,7 @@ func (x *VersionNumber) String() string {
 func (*VersionNumber) ProtoMessage() {}
 
 func (x *VersionNumber) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1198,7 @@ func (x *VersionNumber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionNumber.ProtoReflect.Descriptor instead.
 func (*VersionNumber) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionNumber) GetNumber() uint64 {
@@ -1074,7 +1212,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\x89\a\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xb9\a\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -1103,7 +1241,19 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\vrestored_ms\x18  \x01(\x03R\n" +
 	"restoredMs\x12,\n" +
 	"\x12has_ambiguous_time\x18! \x01(\bR\x10hasAmbiguousTime\x12.\n" +
-	"\x13noncurrent_since_ms\x18\" \x01(\x03R\x11noncurrentSinceMs\"2\n" +
+	"\x13noncurrent_since_ms\x18\" \x01(\x03R\x11noncurrentSinceMs\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\"\xb5\x01\n" +
+	"\n" +
+	"ObjectLock\x123\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\x04mode\x12?\n" +
+	"\fretain_until\x18\x02 \x01(\v2\x1c.tristore.index.ClockReadingR\vretainUntil\x12\"\n" +
+	"\n" +
+	"legal_hold\x18\x03 \x01(\bH\x00R\tlegalHold\x88\x01\x01B\r\n" +
+	"\v_legal_hold\"F\n" +
+	"\fClockReading\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
@@ -1111,7 +1261,7 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"ObjectPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\x9c\x02\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\xcc\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12!\n" +
 	"\finitiated_ms\x18\x02 \x01(\x03R\vinitiatedMs\x12!\n" +
@@ -1119,7 +1269,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\v2\x16.tristore.index.HeaderR\aheaders\x12-\n" +
 	"\x12checksum_algorithm\x18\x05 \x01(\rR\x11checksumAlgorithm\x12#\n" +
 	"\rchecksum_type\x18\x06 \x01(\rR\fchecksumType\x12)\n" +
-	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\"\x88\x02\n" +
+	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\"\x88\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -1160,13 +1311,15 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletion\x12&\n" +
-	"\x0fnext_time_epoch\x18\x06 \x01(\x04R\rnextTimeEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa9\x01\n" +
+	"\x0fnext_time_epoch\x18\x06 \x01(\x04R\rnextTimeEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf5\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1c.tristore.cluster.VersioningR\n" +
 	"versioning\x124\n" +
-	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigestJ\x04\b\x03\x10\x04\"'\n" +
+	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigest\x12J\n" +
+	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
+	"objectLockJ\x04\b\x03\x10\x04\"'\n" +
 	"\rVersionNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06numberB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
@@ -1183,43 +1336,52 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
-	(BucketMarker_State)(0),     // 0: tristore.index.BucketMarker.State
-	(*Object)(nil),              // 1: tristore.index.Object
-	(*Header)(nil),              // 2: tristore.index.Header
-	(*ObjectPart)(nil),          // 3: tristore.index.ObjectPart
-	(*Upload)(nil),              // 4: tristore.index.Upload
-	(*Part)(nil),                // 5: tristore.index.Part
-	(*BucketMarker)(nil),        // 6: tristore.index.BucketMarker
-	(*WriterResults)(nil),       // 7: tristore.index.WriterResults
-	(*RaisedTime)(nil),          // 8: tristore.index.RaisedTime
-	(*ResultRecord)(nil),        // 9: tristore.index.ResultRecord
-	(*EpochFloor)(nil),          // 10: tristore.index.EpochFloor
-	(*TimeFloor)(nil),           // 11: tristore.index.TimeFloor
-	(*BucketConfiguration)(nil), // 12: tristore.index.BucketConfiguration
-	(*VersionNumber)(nil),       // 13: tristore.index.VersionNumber
-	(*clusterpb.Locator)(nil),   // 14: tristore.cluster.Locator
-	(*clusterpb.Tag)(nil),       // 15: tristore.cluster.Tag
-	(clusterpb.Versioning)(0),   // 16: tristore.cluster.Versioning
+	(BucketMarker_State)(0),                   // 0: tristore.index.BucketMarker.State
+	(*Object)(nil),                            // 1: tristore.index.Object
+	(*ObjectLock)(nil),                        // 2: tristore.index.ObjectLock
+	(*ClockReading)(nil),                      // 3: tristore.index.ClockReading
+	(*Header)(nil),                            // 4: tristore.index.Header
+	(*ObjectPart)(nil),                        // 5: tristore.index.ObjectPart
+	(*Upload)(nil),                            // 6: tristore.index.Upload
+	(*Part)(nil),                              // 7: tristore.index.Part
+	(*BucketMarker)(nil),                      // 8: tristore.index.BucketMarker
+	(*WriterResults)(nil),                     // 9: tristore.index.WriterResults
+	(*RaisedTime)(nil),                        // 10: tristore.index.RaisedTime
+	(*ResultRecord)(nil),                      // 11: tristore.index.ResultRecord
+	(*EpochFloor)(nil),                        // 12: tristore.index.EpochFloor
+	(*TimeFloor)(nil),                         // 13: tristore.index.TimeFloor
+	(*BucketConfiguration)(nil),               // 14: tristore.index.BucketConfiguration
+	(*VersionNumber)(nil),                     // 15: tristore.index.VersionNumber
+	(*clusterpb.Locator)(nil),                 // 16: tristore.cluster.Locator
+	(*clusterpb.Tag)(nil),                     // 17: tristore.cluster.Tag
+	(clusterpb.RetentionMode)(0),              // 18: tristore.cluster.RetentionMode
+	(clusterpb.Versioning)(0),                 // 19: tristore.cluster.Versioning
+	(*clusterpb.ObjectLockConfiguration)(nil), // 20: tristore.cluster.ObjectLockConfiguration
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
-	2,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	14, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
-	3,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	15, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
-	2,  // 4: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	15, // 5: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
-	14, // 6: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
-	0,  // 7: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	8,  // 8: tristore.index.WriterResults.raised_times:type_name -> tristore.index.RaisedTime
-	7,  // 9: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
-	16, // 10: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
+	16, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	5,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
+	17, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
+	2,  // 4: tristore.index.Object.lock:type_name -> tristore.index.ObjectLock
+	18, // 5: tristore.index.ObjectLock.mode:type_name -> tristore.cluster.RetentionMode
+	3,  // 6: tristore.index.ObjectLock.retain_until:type_name -> tristore.index.ClockReading
+	4,  // 7: tristore.index.Upload.headers:type_name -> tristore.index.Header
+	17, // 8: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
+	2,  // 9: tristore.index.Upload.lock:type_name -> tristore.index.ObjectLock
+	16, // 10: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	0,  // 11: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
+	10, // 12: tristore.index.WriterResults.raised_times:type_name -> tristore.index.RaisedTime
+	9,  // 13: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	19, // 14: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
+	20, // 15: tristore.index.BucketConfiguration.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -1227,13 +1389,14 @@ func file_internal_index_indexpb_rows_proto_init() {
 	if File_internal_index_indexpb_rows_proto != nil {
 		return
 	}
+	file_internal_index_indexpb_rows_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,8 @@ const (
 	Status_DELETED_MARKER       Status = 22
 	Status_BUCKET_VERSIONED     Status = 23 // The mutation had no effect, because it lacks the new version that the bucket requires.
 	Status_STALE_CONFIGURATION  Status = 24
+	Status_LOCKED               Status = 25 // A retention or a legal hold forbids the mutation.
+	Status_OBJECT_LOCK_DISABLED Status = 26 // The mutation has a lock, and the bucket allows none.
 	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space.
 )
 
@@ -72,6 +74,8 @@ var (
 		22: "DELETED_MARKER",
 		23: "BUCKET_VERSIONED",
 		24: "STALE_CONFIGURATION",
+		25: "LOCKED",
+		26: "OBJECT_LOCK_DISABLED",
 		30: "STORE_FULL",
 	}
 	Status_value = map[string]int32{
@@ -94,6 +98,8 @@ var (
 		"DELETED_MARKER":       22,
 		"BUCKET_VERSIONED":     23,
 		"STALE_CONFIGURATION":  24,
+		"LOCKED":               25,
+		"OBJECT_LOCK_DISABLED": 26,
 		"STORE_FULL":           30,
 	}
 )
@@ -141,6 +147,8 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
+	Mutation_SET_RETENTION          Mutation_Kind = 16 // This kind and the next need release.ObjectLock.
+	Mutation_SET_LEGAL_HOLD         Mutation_Kind = 17
 	Mutation_CONFIRM_TIME           Mutation_Kind = 20 // The second commit of release 0.4.0. row has the version of an object, and a time from after its commit.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
@@ -171,6 +179,8 @@ var (
 		13: "SET_TAGS",
 		14: "EXPIRE",
 		15: "RESTORE_VERSION",
+		16: "SET_RETENTION",
+		17: "SET_LEGAL_HOLD",
 		20: "CONFIRM_TIME",
 		32: "RAISE_EPOCH_FLOOR",
 		33: "BEGIN_BUCKET_DELETION",
@@ -197,6 +207,8 @@ var (
 		"SET_TAGS":               13,
 		"EXPIRE":                 14,
 		"RESTORE_VERSION":        15,
+		"SET_RETENTION":          16,
+		"SET_LEGAL_HOLD":         17,
 		"CONFIRM_TIME":           20,
 		"RAISE_EPOCH_FLOOR":      32,
 		"BEGIN_BUCKET_DELETION":  33,
@@ -636,8 +648,13 @@ type Arguments struct {
 	KeepsNoncurrentNullVersion bool                 `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
 	ExpectsVersionId           *bool                `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
 	UploadRowLimit             uint32               `protobuf:"varint,70,opt,name=upload_row_limit,json=uploadRowLimit,proto3" json:"upload_row_limit,omitempty"`                                       // Unless zero, FINISH_BUCKET_DELETION drops no further upload after this many rows.
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The remaining fields need release.ObjectLock.
+	Lock               *ObjectLock   `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                  // For a new version, SET_RETENTION and SET_LEGAL_HOLD.
+	ReachedTime        *ClockReading `protobuf:"bytes,62,opt,name=reached_time,json=reachedTime,proto3" json:"reached_time,omitempty"` // Retentions up to this instant have ended. Without it, none has.
+	BypassesGovernance bool          `protobuf:"varint,63,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	ClockOffsetMs      int64         `protobuf:"zigzag64,64,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"` // Of a new version: at most its cluster time minus the elapsed time. A default retention needs it.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Arguments) Reset() {
@@ -820,6 +837,34 @@ func (x *Arguments) GetExpectsVersionId() bool {
 func (x *Arguments) GetUploadRowLimit() uint32 {
 	if x != nil {
 		return x.UploadRowLimit
+	}
+	return 0
+}
+
+func (x *Arguments) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Arguments) GetReachedTime() *ClockReading {
+	if x != nil {
+		return x.ReachedTime
+	}
+	return nil
+}
+
+func (x *Arguments) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
+}
+
+func (x *Arguments) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
 	}
 	return 0
 }
@@ -2760,7 +2805,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb1\a\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xd8\a\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2777,7 +2822,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"modifiedMs\x12$\n" +
 	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\x12\x1d\n" +
 	"\n" +
-	"time_epoch\x18* \x01(\x04R\ttimeEpoch\"\xb8\x03\n" +
+	"time_epoch\x18* \x01(\x04R\ttimeEpoch\"\xdf\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2793,7 +2838,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bSET_TAGS\x10\r\x12\n" +
 	"\n" +
 	"\x06EXPIRE\x10\x0e\x12\x13\n" +
-	"\x0fRESTORE_VERSION\x10\x0f\x12\x10\n" +
+	"\x0fRESTORE_VERSION\x10\x0f\x12\x11\n" +
+	"\rSET_RETENTION\x10\x10\x12\x12\n" +
+	"\x0eSET_LEGAL_HOLD\x10\x11\x12\x10\n" +
 	"\fCONFIRM_TIME\x10\x14\x12\x15\n" +
 	"\x11RAISE_EPOCH_FLOOR\x10 \x12\x19\n" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
@@ -2804,7 +2851,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10CONFIGURE_BUCKET\x100\x12\x10\n" +
 	"\fADVANCE_TIME\x101\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xf3\b\n" +
+	"\x04MOVE\x10'\"\xbd\n" +
+	"\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2834,7 +2882,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fif_null_version\x182 \x01(\v2\x1d.tristore.index.ObjectVersionR\rifNullVersion\x12A\n" +
 	"\x1dkeeps_noncurrent_null_version\x183 \x01(\bR\x1akeepsNoncurrentNullVersion\x121\n" +
 	"\x12expects_version_id\x184 \x01(\bH\x00R\x10expectsVersionId\x88\x01\x01\x12(\n" +
-	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimitB\x15\n" +
+	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimit\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12?\n" +
+	"\freached_time\x18> \x01(\v2\x1c.tristore.index.ClockReadingR\vreachedTime\x12/\n" +
+	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernance\x12&\n" +
+	"\x0fclock_offset_ms\x18@ \x01(\x12R\rclockOffsetMsB\x15\n" +
 	"\x13_expects_version_id\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
@@ -3042,7 +3094,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0ehas_log_extent\x18\t \x01(\bR\fhasLogExtent\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x83\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\xa9\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -3064,7 +3116,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x14CREATED_NULL_VERSION\x10\x15\x12\x12\n" +
 	"\x0eDELETED_MARKER\x10\x16\x12\x14\n" +
 	"\x10BUCKET_VERSIONED\x10\x17\x12\x17\n" +
-	"\x13STALE_CONFIGURATION\x10\x18\x12\x0e\n" +
+	"\x13STALE_CONFIGURATION\x10\x18\x12\n" +
+	"\n" +
+	"\x06LOCKED\x10\x19\x12\x18\n" +
+	"\x14OBJECT_LOCK_DISABLED\x10\x1a\x12\x0e\n" +
 	"\n" +
 	"STORE_FULL\x10\x1eB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
@@ -3121,10 +3176,12 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*BucketMarker)(nil),          // 35: tristore.index.BucketMarker
 	(*clusterpb.Tag)(nil),         // 36: tristore.cluster.Tag
 	(*BucketConfiguration)(nil),   // 37: tristore.index.BucketConfiguration
-	(*clusterpb.ExtentBytes)(nil), // 38: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 39: tristore.index.Upload
-	(*Part)(nil),                  // 40: tristore.index.Part
-	(*Object)(nil),                // 41: tristore.index.Object
+	(*ObjectLock)(nil),            // 38: tristore.index.ObjectLock
+	(*ClockReading)(nil),          // 39: tristore.index.ClockReading
+	(*clusterpb.ExtentBytes)(nil), // 40: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 41: tristore.index.Upload
+	(*Part)(nil),                  // 42: tristore.index.Part
+	(*Object)(nil),                // 43: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
@@ -3142,46 +3199,48 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	37, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
 	12, // 14: tristore.index.Arguments.if_null_version:type_name -> tristore.index.ObjectVersion
-	2,  // 15: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	34, // 16: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	34, // 17: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
-	6,  // 18: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	3,  // 19: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 20: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	15, // 21: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 22: tristore.index.Result.status:type_name -> tristore.index.Status
-	38, // 23: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	18, // 24: tristore.index.Result.details:type_name -> tristore.index.Details
-	35, // 25: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	34, // 26: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	39, // 27: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	40, // 28: tristore.index.Details.parts:type_name -> tristore.index.Part
-	20, // 29: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	21, // 30: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	24, // 31: tristore.index.Details.route:type_name -> tristore.index.Route
-	19, // 32: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	37, // 33: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
-	8,  // 34: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
-	41, // 35: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	39, // 36: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	34, // 37: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	39, // 38: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	17, // 39: tristore.index.Response.results:type_name -> tristore.index.Result
-	24, // 40: tristore.index.Response.routes:type_name -> tristore.index.Route
-	23, // 41: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 42: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	28, // 43: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	24, // 44: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	30, // 45: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	29, // 46: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 47: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // 48: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	33, // 49: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 15: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
+	39, // 16: tristore.index.Arguments.reached_time:type_name -> tristore.index.ClockReading
+	2,  // 17: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
+	34, // 18: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	34, // 19: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	6,  // 20: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	3,  // 21: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 22: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	15, // 23: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 24: tristore.index.Result.status:type_name -> tristore.index.Status
+	40, // 25: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	18, // 26: tristore.index.Result.details:type_name -> tristore.index.Details
+	35, // 27: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	34, // 28: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	41, // 29: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	42, // 30: tristore.index.Details.parts:type_name -> tristore.index.Part
+	20, // 31: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	21, // 32: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	24, // 33: tristore.index.Details.route:type_name -> tristore.index.Route
+	19, // 34: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	37, // 35: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
+	8,  // 36: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
+	43, // 37: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	41, // 38: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 39: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	41, // 40: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 41: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 42: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 43: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 44: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	28, // 45: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 46: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	30, // 47: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 48: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 49: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	30, // 50: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 51: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

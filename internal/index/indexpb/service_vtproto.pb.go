@@ -81,6 +81,10 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfNullVersion = m.IfNullVersion.CloneVT()
 	r.KeepsNoncurrentNullVersion = m.KeepsNoncurrentNullVersion
 	r.UploadRowLimit = m.UploadRowLimit
+	r.Lock = m.Lock.CloneVT()
+	r.ReachedTime = m.ReachedTime.CloneVT()
+	r.BypassesGovernance = m.BypassesGovernance
+	r.ClockOffsetMs = m.ClockOffsetMs
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1020,6 +1024,18 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		return false
 	}
 	if p, q := this.ExpectsVersionId, that.ExpectsVersionId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.Lock.EqualVT(that.Lock) {
+		return false
+	}
+	if !this.ReachedTime.EqualVT(that.ReachedTime) {
+		return false
+	}
+	if this.BypassesGovernance != that.BypassesGovernance {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	if this.UploadRowLimit != that.UploadRowLimit {
@@ -2286,6 +2302,49 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ClockOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetMs)<<1)^uint64((m.ClockOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.BypassesGovernance {
+		i--
+		if m.BypassesGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ReachedTime != nil {
+		size, err := m.ReachedTime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.ExpectsVersionId != nil {
 		i--
@@ -4528,6 +4587,20 @@ func (m *Arguments) SizeVT() (n int) {
 	if m.ExpectsVersionId != nil {
 		n += 3
 	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReachedTime != nil {
+		l = m.ReachedTime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BypassesGovernance {
+		n += 3
+	}
+	if m.ClockOffsetMs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetMs))
+	}
 	if m.UploadRowLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadRowLimit))
 	}
@@ -6277,6 +6350,119 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.ExpectsVersionId = &b
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReachedTime == nil {
+				m.ReachedTime = &ClockReading{}
+			}
+			if err := m.ReachedTime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesGovernance = bool(v != 0)
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockOffsetMs = int64(v)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadRowLimit", wireType)

@@ -10,6 +10,7 @@
 //  5. A range creates no object in a bucket whose marker is not OPEN (I12).
 //  6. Rows and results depend only on the sequence of commands. The proposer alone reports released bytes.
 //  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version.
+//  8. No mutation removes a version while a retention or a legal hold applies to it (I23).
 package rangestate
 
 import (
@@ -172,6 +173,9 @@ func (c *change) changeRows() (indexpb.Status, error) {
 	if status, err := c.checkVersioningConditions(); status != indexpb.Status_OK || err != nil {
 		return status, err
 	}
+	if status := c.checkObjectLockEnabled(); status != indexpb.Status_OK {
+		return status, nil
+	}
 	if status := c.assignTime(); status != indexpb.Status_OK {
 		return status, nil
 	}
@@ -191,6 +195,8 @@ func (c *change) changeRows() (indexpb.Status, error) {
 		return c.restoreVersion()
 	case indexpb.Mutation_SET_TAGS:
 		return c.setTags()
+	case indexpb.Mutation_SET_RETENTION, indexpb.Mutation_SET_LEGAL_HOLD:
+		return c.setLock()
 	case indexpb.Mutation_EXPIRE:
 		return c.expire()
 	case indexpb.Mutation_RELOCATE:

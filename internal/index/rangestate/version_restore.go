@@ -30,6 +30,9 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	if !c.isBucketVersioned() {
 		return indexpb.Status_STALE_CONFIGURATION, nil
 	}
+	if c.getConfiguration().ObjectLock == nil {
+		version.Lock = nil // Only a version of a deleted bucket has one.
+	}
 	if existing, _, err := loadVersion(c.batch, key, version.Selector()); existing != nil || err != nil {
 		return indexpb.Status_CONDITION_FAILED, err
 	}

@@ -1,7 +1,6 @@
 package rangestate
 
 import (
-	"cmp"
 	"hash/maphash"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -59,8 +58,7 @@ func (c *change) isBucketVersioned() bool {
 func (c *change) configureBucket() indexpb.Status {
 	configuration := c.mutation.Arguments.GetConfiguration()
 	if configuration.GetVersion() > c.getConfiguration().GetVersion() {
-		// Only a recovered control can forget that the bucket is versioned. Its keys may have histories.
-		configuration.Versioning = cmp.Or(configuration.Versioning, c.getConfiguration().GetVersioning())
+		configuration.KeepProtection(c.getConfiguration())
 		bucketID := indexkey.BucketID(c.mutation.Key)
 		c.machine.versions.configurations[bucketID] = configuration
 		c.machine.versions.isConfigurationChanged = true
@@ -137,6 +135,9 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 	state.isNumberChanged = true
 	row = indexpb.AppendVersionFields(row, state.lastNumber.Number, status == indexpb.Status_CREATED_VERSION)
 	if !isDeleteMarker {
+		if lock := c.buildNewLock(); lock != nil {
+			row = indexpb.AppendLock(row, lock)
+		}
 		c.setObjectRow(row)
 		return status, nil
 	}
@@ -159,6 +160,9 @@ func (c *change) deleteVersion() (indexpb.Status, error) {
 	}
 	if status := checkConditions(c.mutation.Arguments, version); status != indexpb.Status_OK {
 		return status, nil
+	}
+	if !version.Lock.AllowsDeletion(c.mutation.Arguments.ReachedTime, c.mutation.Arguments.BypassesGovernance) {
+		return indexpb.Status_LOCKED, nil
 	}
 	c.release(version.Locators)
 	if isInHistory {
@@ -193,13 +197,23 @@ func (c *change) promoteNewestVersion(removed *indexpb.Object) error {
 }
 
 func (c *change) setTags() (indexpb.Status, error) {
+	return c.modifyVersion(func(version *indexpb.Object) indexpb.Status {
+		c.result.Details = &indexpb.Details{TaggedVersion: version.Selector()}
+		version.Tags = c.mutation.Arguments.GetTags()
+		version.MetadataVersionId++
+		return indexpb.Status_OK
+	})
+}
+
+// modifyVersion stores the selected version if modify returns OK for it.
+func (c *change) modifyVersion(modify func(*indexpb.Object) indexpb.Status) (indexpb.Status, error) {
 	version, isInHistory, err := loadVersion(c.batch, c.mutation.Key, c.mutation.Arguments.GetSelector())
 	if version == nil || version.IsDeleteMarker || err != nil {
 		return indexpb.Status_NOT_FOUND, err
 	}
-	c.result.Details = &indexpb.Details{TaggedVersion: version.Selector()}
-	version.Tags = c.mutation.Arguments.GetTags()
-	version.MetadataVersionId++
+	if status := modify(version); status != indexpb.Status_OK {
+		return status, nil
+	}
 	if isInHistory {
 		c.setHistoryRow(version)
 	} else {

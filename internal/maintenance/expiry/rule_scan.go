@@ -173,7 +173,7 @@ func (s *ruleScan) commitExpirations(ctx context.Context, expirations []expirati
 func (s *ruleScan) commitExpiration(ctx context.Context, expired expiration) error {
 	released, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (index.Released, error) { return s.mutateIndex(ctx, expired) })
 	switch {
-	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload):
+	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload), errors.Is(err, index.ErrLocked):
 		return nil // A client changed the key after the scan read it.
 	case errors.Is(err, index.ErrOutcomeUnknown):
 		s.logExpiration(expired, "unknown")

@@ -1,5 +1,6 @@
 """Copies the directory "source" through a bucket to "restored", and resumes an upload with a presigned URL."""
 
+import datetime
 import os
 import pathlib
 import urllib.error
@@ -48,3 +49,11 @@ except urllib.error.HTTPError as error:
 
 bucket.objects.all().delete()
 bucket.delete()
+
+client.create_bucket(Bucket="boto3-locked", ObjectLockEnabledForBucket=True)
+retain_until = datetime.datetime(2130, 1, 1, tzinfo=datetime.timezone.utc)
+locked = {"Bucket": "boto3-locked", "Key": "locked"}
+stored = client.put_object(**locked, Body=b"content", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=retain_until)
+assert client.get_object_retention(**locked)["Retention"] == {"Mode": "COMPLIANCE", "RetainUntilDate": retain_until}
+deletion = client.delete_objects(Bucket="boto3-locked", Delete={"Objects": [{"Key": "locked", "VersionId": stored["VersionId"]}]})
+assert [failure["Code"] for failure in deletion["Errors"]] == ["AccessDenied"]

@@ -1,0 +1,55 @@
+package indexpb
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// NewRetention returns the lock that is requested at the cluster time now, and that no later step of that time ends before until.
+func NewRetention(mode clusterpb.RetentionMode, until, now time.Time, history *clusterpb.ClockHistory) *ObjectLock {
+	untilMs := until.Add(time.Millisecond - 1).UnixMilli() // Rounded up.
+	return &ObjectLock{Mode: mode, RetainUntil: &ClockReading{TimeMs: untilMs, ElapsedMs: untilMs - history.BoundOffsetMs(now.UnixMilli())}}
+}
+
+// NewClockReading returns the instant that the cluster time now proves to have passed.
+func NewClockReading(now time.Time, history *clusterpb.ClockHistory) *ClockReading {
+	return &ClockReading{TimeMs: now.UnixMilli(), ElapsedMs: history.RevertSteps(now, 0).UnixMilli()}
+}
+
+// NewRecordedReading is NewClockReading for a caller that does not trust its own clock. It can be a minute old.
+func NewRecordedReading(now time.Time, history *clusterpb.ClockHistory) *ClockReading {
+	return NewClockReading(time.UnixMilli(min(now.UnixMilli(), history.GetRecordedTime().UnixMilli())), history)
+}
+
+// AllowsDeletion reports whether a version with the lock l, which may be nil, can be deleted once reached has passed.
+func (l *ObjectLock) AllowsDeletion(reached *ClockReading, bypassesGovernance bool) bool {
+	return !l.GetLegalHold() && !l.isRetained(reached, bypassesGovernance)
+}
+
+// ReplaceRetention gives l the retention of next, and reports whether that is allowed. A retention that applies can only be extended.
+func (l *ObjectLock) ReplaceRetention(next *ObjectLock, reached *ClockReading, bypassesGovernance bool) bool {
+	until := next.RetainUntil.CloneVT()
+	if l.isRetained(reached, bypassesGovernance) {
+		if until == nil || next.Mode != l.Mode || until.TimeMs < l.RetainUntil.TimeMs {
+			return false
+		}
+		// After a step forward, a later date can be an earlier instant.
+		until.ElapsedMs = max(until.ElapsedMs, l.RetainUntil.ElapsedMs)
+	}
+	l.Mode, l.RetainUntil = next.Mode, until
+	return true
+}
+
+func (l *ObjectLock) isRetained(reached *ClockReading, bypassesGovernance bool) bool {
+	until := l.GetRetainUntil()
+	if until == nil || bypassesGovernance && l.Mode == clusterpb.RetentionMode_RETENTION_GOVERNANCE {
+		return false
+	}
+	return until.TimeMs > reached.GetTimeMs() || until.ElapsedMs > reached.GetElapsedMs()
+}
+
+// AppendLock sets Lock in the stored form of an Object that has none, without decoding it.
+func AppendLock(row []byte, lock *ObjectLock) []byte {
+	return append(row, EncodeRow(&Object{Lock: lock})[1:]...)
+}
