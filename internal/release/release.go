@@ -75,6 +75,7 @@ const RecoveryPhases = Release050
 
 // ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
 const ExtraMirroredParity = Release050
+
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 

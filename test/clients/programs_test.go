@@ -106,6 +106,16 @@ func testAWSCLI(t *testing.T, cluster *fixture.Cluster) {
 	run("sync", "s3://aws-cli/moved", "restored")
 	w.expectLibrary("restored")
 	run("rb", "--force", "s3://aws-cli")
+
+	runAPI := func(operation string, arguments ...string) {
+		w.run("aws", append([]string{"--endpoint-url", cluster.Endpoints[0], "s3api", operation, "--bucket", "aws-cli-locked"}, arguments...)...)
+	}
+	runAPI("create-bucket", "--object-lock-enabled-for-bucket")
+	runAPI("put-object-lock-configuration", "--object-lock-configuration",
+		`{"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 30}}}`)
+	runAPI("put-object", "--key", "locked")
+	runAPI("get-object-retention", "--key", "locked") // It fails without a retention.
+	runAPI("put-object-legal-hold", "--key", "locked", "--legal-hold", "Status=ON")
 }
 
 func testBoto3(t *testing.T, cluster *fixture.Cluster) {
