@@ -16,6 +16,9 @@ const (
 
 const frameHeaderSize = 24
 
+// flagSealedPayload means that the payload follows the frame's TLS records, in the format of payloadCipher.
+const flagSealedPayload = 1
+
 type frameKind uint8
 
 const (
@@ -76,8 +79,8 @@ func (f *frame) release() {
 	f.message, f.payload = Payload{}, Payload{}
 }
 
-func (f *frame) encodeHeader(header *[frameHeaderSize]byte) {
-	header[0], header[1] = byte(f.kind), 0
+func (f *frame) encodeHeader(header *[frameHeaderSize]byte, flags byte) {
+	header[0], header[1] = byte(f.kind), flags
 	binary.LittleEndian.PutUint16(header[2:], f.method)
 	binary.LittleEndian.PutUint32(header[4:], f.argument)
 	binary.LittleEndian.PutUint64(header[8:], f.callID)
@@ -85,9 +88,10 @@ func (f *frame) encodeHeader(header *[frameHeaderSize]byte) {
 	binary.LittleEndian.PutUint32(header[20:], uint32(len(f.payload.Bytes)))
 }
 
-// readFrame reads one frame into pooled buffers. header is scratch space.
-func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frame, error) {
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
+// readFrame reads one frame into pooled buffers.
+func (s *stream) readFrame() (frame, error) {
+	header := &s.readHeader
+	if _, err := io.ReadFull(s, header[:]); err != nil {
 		return frame{}, err
 	}
 	received := frame{
@@ -96,17 +100,21 @@ func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frame, error) {
 		argument: binary.LittleEndian.Uint32(header[4:]),
 		callID:   binary.LittleEndian.Uint64(header[8:]),
 	}
-	if received.kind < frameKindRequest || received.kind > frameKindPong || header[1] != 0 {
+	isSealed := header[1] == flagSealedPayload && s.readCipher != nil
+	if received.kind < frameKindRequest || received.kind > frameKindPong || header[1] != 0 && !isSealed {
 		return frame{}, fmt.Errorf("invalid frame kind %d with flags %d", header[0], header[1])
 	}
 	messageSize, payloadSize := int(binary.LittleEndian.Uint32(header[16:])), int(binary.LittleEndian.Uint32(header[20:]))
 	if err := checkFrameSize(messageSize, payloadSize); err != nil {
 		return frame{}, err
 	}
-	received.message, received.payload = allocatePayload(messageSize), allocatePayload(payloadSize)
-	_, err := io.ReadFull(reader, received.message.Bytes)
-	if err == nil {
-		_, err = io.ReadFull(reader, received.payload.Bytes)
+	received.message = allocatePayload(messageSize)
+	_, err := io.ReadFull(s, received.message.Bytes)
+	if err == nil && isSealed {
+		received.payload, err = s.readCipher.readPayload((*segmentReader)(s.socket), header[:], payloadSize)
+	} else if err == nil {
+		received.payload = allocatePayload(payloadSize)
+		_, err = io.ReadFull(s, received.payload.Bytes)
 	}
 	if err != nil {
 		received.release()

@@ -27,8 +27,8 @@ func FuzzReadFrame(f *testing.F) {
 	}))
 	f.Add(append([]byte{byte(frameKindResponse), 0}, bytes.Repeat([]byte{0xff}, frameHeaderSize)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := bytes.NewReader(input)
-		received, err := readFrame(reader, new([frameHeaderSize]byte))
+		reader := bytes.NewBuffer(input)
+		received, err := (&stream{socket: &bufferedSocket{}, plaintext: reader}).readFrame()
 		if err != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -12,8 +13,13 @@ import (
 	"github.com/tristore/tristore/internal/tcp"
 )
 
-// socketBufferSize is the most that one system call reads or writes.
-const socketBufferSize = 256 << 10
+const (
+	// socketBufferSize is the most that one system call reads into a buffer of the socket, or writes. It holds a segment
+	// and the records before it.
+	socketBufferSize = 320 << 10
+	// payloadReadAheadSize applies to the lanes that carry shards. The part of a segment that is read ahead is copied.
+	payloadReadAheadSize = 2 << 10
+)
 
 var errConcurrentWrite = errors.New("TLS alert interrupted a write")
 
@@ -51,6 +57,20 @@ func (w *writeBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// reserve returns the next size bytes of the output, which the caller must fill. size is at most the capacity.
+func (w *writeBuffer) reserve(size int) ([]byte, error) {
+	if w.length+size > w.capacity {
+		if err := w.flush(); err != nil {
+			return nil, err
+		}
+	}
+	if w.pooled == nil {
+		w.pooled = buffer.Get(w.capacity)
+	}
+	w.length += size
+	return w.pooled.Bytes[w.length-size : w.length], nil
+}
+
 func (w *writeBuffer) flush() error {
 	if w.pooled == nil {
 		return nil
@@ -80,13 +100,19 @@ type bufferedSocket struct {
 	rawConn    syscall.RawConn // nil for an in-memory connection, whose reads are cheap
 	readSocket func(descriptor uintptr) bool
 	threshold  *tcp.ReadThreshold
-	input      *buffer.Buffer
-	unread     []byte
-	readError  error
+	// readAheadSize is the most that is read beyond the bytes that a caller asks for.
+	readAheadSize int
+	input         *buffer.Buffer
+	unread        []byte
+
+	// The argument and the results of tryRead.
+	destination []byte
+	readCount   int
+	readError   error
 }
 
 func newBufferedSocket(conn net.Conn) *bufferedSocket {
-	socket := &bufferedSocket{Conn: conn}
+	socket := &bufferedSocket{Conn: conn, readAheadSize: socketBufferSize}
 	if tcpConn, ok := conn.(*net.TCPConn); ok {
 		if rawConn, err := tcpConn.SyscallConn(); err == nil {
 			socket.rawConn = rawConn
@@ -108,6 +134,19 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 	return s.output.Write(data)
 }
 
+// writeInPlace lets fill produce the next size bytes in the output buffer.
+func (s *bufferedSocket) writeInPlace(size int, fill func(output []byte)) error {
+	if !s.outputInUse.CompareAndSwap(false, true) {
+		return errConcurrentWrite
+	}
+	defer s.outputInUse.Store(false)
+	output, err := s.output.reserve(size)
+	if err == nil {
+		fill(output)
+	}
+	return err
+}
+
 func (s *bufferedSocket) enableWriteBuffer() {
 	s.output = &writeBuffer{destination: s.Conn, capacity: socketBufferSize}
 	if s.rawConn != nil {
@@ -124,45 +163,51 @@ func (s *bufferedSocket) flush() error {
 	return s.output.flush()
 }
 
-func (s *bufferedSocket) Read(destination []byte) (int, error) {
-	if s.rawConn == nil {
-		count, err := s.Conn.Read(destination)
-		if count > 0 && s.onReceive != nil {
-			s.onReceive()
+func (s *bufferedSocket) Read(destination []byte) (count int, err error) {
+	if len(s.unread) > 0 {
+		count = copy(destination, s.unread)
+		if s.unread = s.unread[count:]; len(s.unread) == 0 {
+			s.input.Release()
+			s.input, s.unread = nil, nil
 		}
-		return count, err
+		s.awaitedBytes -= count
+		return count, nil
 	}
-	if len(s.unread) == 0 {
-		if err := s.rawConn.Read(s.readSocket); err != nil {
-			return 0, err
-		}
-		if s.readError != nil {
-			return 0, s.readError
-		}
-		if s.onReceive != nil {
-			s.onReceive()
-		}
+	if s.rawConn == nil || len(destination) == 0 {
+		count, err = s.Conn.Read(destination)
+	} else {
+		s.destination, s.readCount = destination, 0
+		err = cmp.Or(s.rawConn.Read(s.readSocket), s.readError)
+		s.destination, count = nil, s.readCount
 	}
-	count := copy(destination, s.unread)
+	if count > 0 && s.onReceive != nil {
+		s.onReceive()
+	}
 	s.awaitedBytes -= count
-	s.unread = s.unread[count:]
-	if len(s.unread) == 0 {
-		s.input.Release()
-		s.input, s.unread = nil, nil
-	}
-	return count, nil
+	return count, err
 }
 
-// tryRead makes one non-blocking read. It returns false, holding no buffer, if it must wait.
+// segmentReader reads the bytes between TLS records. The peer is certain to fill the destination.
+type segmentReader bufferedSocket
+
+func (r *segmentReader) Read(destination []byte) (int, error) {
+	r.awaitedBytes = len(destination)
+	return (*bufferedSocket)(r).Read(destination)
+}
+
+// tryRead makes one non-blocking read, into destination and then into input. It returns false, holding no buffer,
+// if it must wait.
 func (s *bufferedSocket) tryRead(descriptor uintptr) bool {
-	input := buffer.Get(socketBufferSize)
-	count, err := tcp.ReadAvailable(descriptor, input.Bytes)
-	if count > 0 {
-		s.input, s.unread = input, input.Bytes[:count]
+	input := buffer.Get(s.readAheadSize)
+	count, err := tcp.ReadAvailablePair(descriptor, s.destination, input.Bytes)
+	s.readCount = min(count, len(s.destination))
+	if count > s.readCount {
+		s.input, s.unread = input, input.Bytes[:count-s.readCount]
 		return true
 	}
 	input.Release()
 	switch {
+	case count > 0:
 	case err == nil:
 		s.readError = io.EOF
 	case errors.Is(err, syscall.EAGAIN):

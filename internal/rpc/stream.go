@@ -82,6 +82,8 @@ type stream struct {
 	writeError  error // of a direct write; the next writeFrames returns it
 	readHeader  [frameHeaderSize]byte
 	writeHeader [frameHeaderSize]byte
+	// The ciphers are nil unless the connection has TLS and both ends support release.SealedPayloads.
+	readCipher, writeCipher *payloadCipher
 }
 
 // connectStream performs the client's side of the handshake.
@@ -92,7 +94,7 @@ func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (
 	s := &stream{socket: newBufferedSocket(conn)}
 	s.plaintext = s.socket
 	if credentials != nil {
-		s.plaintext = tls.Client(s.socket, credentials.ClientConfig(request.destination))
+		s.plaintext = tls.Client(&recordSocket{bufferedSocket: s.socket}, credentials.ClientConfig(request.destination))
 	}
 	if err := writeHello(s.plaintext, request); err != nil {
 		return nil, err
@@ -104,7 +106,21 @@ func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (
 	if err := s.identifyPeer(response); err != nil {
 		return nil, err
 	}
+	s.enableSealedPayloads(request.versions, request.lane, serverExporterLabel, clientExporterLabel)
 	return s, checkVersions(s.peer, request.versions)
+}
+
+func (s *stream) enableSealedPayloads(local release.Range, lane Lane, readLabel, writeLabel string) {
+	tlsConn, hasTLS := s.plaintext.(*tls.Conn)
+	if !hasTLS || min(local.Newest, s.peer.Versions.Newest) < release.SealedPayloads {
+		return
+	}
+	state := tlsConn.ConnectionState()
+	s.readCipher = &payloadCipher{export: state.ExportKeyingMaterial, label: readLabel}
+	s.writeCipher = &payloadCipher{export: state.ExportKeyingMaterial, label: writeLabel}
+	if lane != LaneRaft && lane != LaneMetadata {
+		s.socket.readAheadSize = payloadReadAheadSize
+	}
 }
 
 // identifyPeer checks the peer's hello against its certificate, and records both.
@@ -121,7 +137,7 @@ func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32,
 	s := &stream{socket: newBufferedSocket(conn)}
 	s.plaintext = s.socket
 	if credentials != nil {
-		s.plaintext = tls.Server(s.socket, credentials.ServerConfig())
+		s.plaintext = tls.Server(&recordSocket{bufferedSocket: s.socket}, credentials.ServerConfig())
 	}
 	request, err := readHello(s.plaintext, localNode)
 	if err != nil {
@@ -134,6 +150,7 @@ func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32,
 		_ = writeHello(s.plaintext, request.buildResponse(versions)) // only so that the client can name the cause
 		return nil, hello{}, err
 	}
+	s.enableSealedPayloads(versions, request.lane, clientExporterLabel, serverExporterLabel)
 	return s, request, markLane(conn, request.lane)
 }
 
@@ -146,7 +163,7 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 	writer.Go(func() { abort(queue.drain(ctx, s.writeFrames)) })
 	defer writer.Wait()
 	for {
-		received, err := readFrame(s, &s.readHeader)
+		received, err := s.readFrame()
 		if err == nil {
 			err = handle(received)
 		}
@@ -189,11 +206,8 @@ func (s *stream) writeFrames(batch []frame) error {
 		err = s.checkPeer()
 	}
 	for i := range batch {
-		batch[i].encodeHeader(&s.writeHeader)
-		for _, part := range [...][]byte{s.writeHeader[:], batch[i].message.Bytes, batch[i].payload.Bytes} {
-			if err == nil {
-				_, err = s.records.Write(part)
-			}
+		if err == nil {
+			err = s.writeFrame(&batch[i])
 		}
 		batch[i].release()
 	}
@@ -204,4 +218,24 @@ func (s *stream) writeFrames(batch []frame) error {
 		err = s.socket.flush()
 	}
 	return err
+}
+
+func (s *stream) writeFrame(source *frame) error {
+	parts, flags := [...][]byte{s.writeHeader[:], source.message.Bytes, source.payload.Bytes}, byte(0)
+	if s.writeCipher != nil && len(source.payload.Bytes) >= minSealedPayloadSize {
+		parts[2], flags = nil, flagSealedPayload
+	}
+	source.encodeHeader(&s.writeHeader, flags)
+	for _, part := range parts {
+		if _, err := s.records.Write(part); err != nil {
+			return err
+		}
+	}
+	if flags != flagSealedPayload {
+		return nil
+	}
+	if err := s.records.flush(); err != nil {
+		return err
+	}
+	return s.writeCipher.writePayload(s.socket, s.writeHeader[:], source.payload.Bytes)
 }

@@ -18,11 +18,20 @@ func WriteAvailable(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_WRITE, descriptor, data)
 }
 
+// ReadAvailablePair is ReadAvailable that fills first, and then second.
+func ReadAvailablePair(descriptor uintptr, first, second []byte) (int, error) {
+	return transferPair(syscall.SYS_READV, descriptor, first, second)
+}
+
 func writeAvailablePair(descriptor uintptr, first, second []byte) (int, error) {
+	return transferPair(syscall.SYS_WRITEV, descriptor, first, second)
+}
+
+func transferPair(systemCall, descriptor uintptr, first, second []byte) (int, error) {
 	vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}}
 	vectors[0].SetLen(len(first))
 	vectors[1].SetLen(len(second))
-	return transferBytes(syscall.SYS_WRITEV, descriptor, vectors[:])
+	return transferBytes(systemCall, descriptor, vectors[:])
 }
 
 func transferBytes[Element byte | syscall.Iovec](systemCall, descriptor uintptr, data []Element) (int, error) {
