@@ -137,6 +137,8 @@ type osFile struct {
 	descriptor        int
 	isCached          bool
 	hasBlockingWrites bool
+	// deviceID and inode are set by the first Stat. No other file can get them while descriptor is open.
+	deviceID, inode uint64
 }
 
 // call repeats an interrupted system call, and annotates its error.
@@ -241,15 +243,21 @@ func (f *osFile) Size() (int64, error) {
 }
 
 func (f *osFile) Stat() (FileStatus, error) {
-	var opened, named unix.Stat_t
+	var status unix.Stat_t
 	err := f.call("stat", func() error {
-		err := cmp.Or(unix.Fstat(f.descriptor, &opened), unix.Stat(f.path, &named))
-		if err == nil && (opened.Dev != named.Dev || opened.Ino != named.Ino) {
+		if f.inode == 0 {
+			if err := unix.Fstat(f.descriptor, &status); err != nil {
+				return err
+			}
+			f.deviceID, f.inode = status.Dev, status.Ino
+		}
+		err := unix.Stat(f.path, &status)
+		if err == nil && (status.Dev != f.deviceID || status.Ino != f.inode) {
 			return fs.ErrNotExist
 		}
 		return err
 	})
-	return FileStatus{Size: named.Size, ModificationTime: named.Mtim.Nano()}, err
+	return FileStatus{Size: status.Size, ModificationTime: status.Mtim.Nano()}, err
 }
 
 func (f *osFile) Close() error { return unix.Close(f.descriptor) }
