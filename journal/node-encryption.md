@@ -1,5 +1,7 @@
 # Encryption between nodes
 
+**Partly superseded:** shard payloads now travel [outside the record layer](sealed-payloads.md), with the standard library's cipher.
+
 ## Problem
 
 A PUT of the main job, with its share of the reads, passes 400 KB through AES-GCM on the gateway and again on storage nodes. The cipher was
