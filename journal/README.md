@@ -399,5 +399,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Versioning and lifecycle rules](versioning.md)
 - [Videos in an overload](videos-in-an-overload.md)
 - [The cost of a wake-up](wake-ups.md)
+- [GOMAXPROCS follows the load](processor-count.md)
+- [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/maxprocs"
 	"github.com/tristore/tristore/internal/node"
 )
 
@@ -124,6 +125,7 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err != nil {
 		return err
 	}
+	go maxprocs.Adjust(ctx)
 	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
 	if err := running.WaitForVersionError(ctx); err != nil {
 		running.Close()
