@@ -17,7 +17,13 @@ var sines = func() (table [64]uint32) { //nolint:unused // blocks_amd64.s reads 
 //go:noescape
 func hashBlocksAVX2(state *laneStates, inputs *[laneCount]*byte, length int)
 
+//go:noescape
+func hashBlocksAVX512(state *laneStates, inputs *[laneCount]*byte, length int)
+
 func selectBlockFunction() blockFunction {
+	if cpu.X86.HasAVX512VL {
+		return hashBlocksAVX512
+	}
 	if cpu.X86.HasAVX2 {
 		return hashBlocksAVX2
 	}

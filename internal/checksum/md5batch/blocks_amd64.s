@@ -63,75 +63,97 @@
 	VPXOR  c, Y12, Y12; \
 	VPADDD Y12, a, a
 
+// ROTATE_SHIFTS rotates the elements of a to the left.
+#define ROTATE_SHIFTS(shift, a) \
+	VPSLLD $shift, a, Y12; \
+	VPSRLD $(32-shift), a, a; \
+	VPOR   Y12, a, a
+
+// AVX-512 has one instruction for the rotation, and one for any function of three bits, given as the truth table
+// for d, b and c. Registers of 256 bits have more ports than those of 512, and a batch seldom has more than eight inputs.
+#define ROTATE_AVX512(shift, a) VPROLD $shift, a, a
+
+#define ADD_TABLE(table, a, b, c, d) \
+	VMOVDQA    d, Y12; \
+	VPTERNLOGD $table, c, b, Y12; \
+	VPADDD     Y12, a, a
+
+#define ADD_F_AVX512(a, b, c, d) ADD_TABLE(0xb8, a, b, c, d)
+#define ADD_G_AVX512(a, b, c, d) ADD_TABLE(0xca, a, b, c, d)
+#define ADD_H_AVX512(a, b, c, d) ADD_TABLE(0x96, a, b, c, d)
+#define ADD_I_AVX512(a, b, c, d) ADD_TABLE(0x65, a, b, c, d)
+
 // STEP computes a = b + ((a + function(b, c, d) + word + sines[index]) <<< shift).
-#define STEP(addFunction, a, b, c, d, word, index, shift) \
+#define STEP(addFunction, rotate, a, b, c, d, word, index, shift) \
 	VPBROADCASTD ·sines+(4*index)(SB), Y13; \
 	VPADDD       WORD_AT(word), Y13, Y13; \
 	VPADDD       Y13, a, a; \
 	addFunction(a, b, c, d); \
-	VPSLLD       $shift, a, Y12; \
-	VPSRLD       $(32-shift), a, a; \
-	VPOR         Y12, a, a; \
+	rotate(shift, a); \
 	VPADDD       b, a, a
 
-#define STEPS(addFunction, s0, s1, s2, s3, index, w0, w1, w2, w3) \
-	STEP(addFunction, Y0, Y1, Y2, Y3, w0, (index+0), s0); \
-	STEP(addFunction, Y3, Y0, Y1, Y2, w1, (index+1), s1); \
-	STEP(addFunction, Y2, Y3, Y0, Y1, w2, (index+2), s2); \
-	STEP(addFunction, Y1, Y2, Y3, Y0, w3, (index+3), s3)
+#define STEPS(addFunction, rotate, s0, s1, s2, s3, index, w0, w1, w2, w3) \
+	STEP(addFunction, rotate, Y0, Y1, Y2, Y3, w0, (index+0), s0); \
+	STEP(addFunction, rotate, Y3, Y0, Y1, Y2, w1, (index+1), s1); \
+	STEP(addFunction, rotate, Y2, Y3, Y0, Y1, w2, (index+2), s2); \
+	STEP(addFunction, rotate, Y1, Y2, Y3, Y0, w3, (index+3), s3)
 
-#define STEPS_F(index, w0, w1, w2, w3) STEPS(ADD_F, 7, 12, 17, 22, index, w0, w1, w2, w3)
-#define STEPS_G(index, w0, w1, w2, w3) STEPS(ADD_G, 5, 9, 14, 20, index, w0, w1, w2, w3)
-#define STEPS_H(index, w0, w1, w2, w3) STEPS(ADD_H, 4, 11, 16, 23, index, w0, w1, w2, w3)
-#define STEPS_I(index, w0, w1, w2, w3) STEPS(ADD_I, 6, 10, 15, 21, index, w0, w1, w2, w3)
+// HASH_BLOCKS hashes CX bytes of the inputs at SI into the state at DI.
+#define HASH_BLOCKS(addF, addG, addH, addI, rotate) \
+	XORQ     DX, DX; \
+	LEAQ     31(SP), R8; \
+	ANDQ     $-32, R8; \
+	VPCMPEQD Y14, Y14, Y14; \
+	VMOVDQU  0(DI), Y0; \
+	VMOVDQU  32(DI), Y1; \
+	VMOVDQU  64(DI), Y2; \
+	VMOVDQU  96(DI), Y3; \
+loop: \
+	TRANSPOSE_QUARTER(0); \
+	STEPS(addF, rotate, 7, 12, 17, 22, 0, 0, 1, 2, 3); \
+	TRANSPOSE_QUARTER(1); \
+	STEPS(addF, rotate, 7, 12, 17, 22, 4, 4, 5, 6, 7); \
+	TRANSPOSE_QUARTER(2); \
+	STEPS(addF, rotate, 7, 12, 17, 22, 8, 8, 9, 10, 11); \
+	TRANSPOSE_QUARTER(3); \
+	STEPS(addF, rotate, 7, 12, 17, 22, 12, 12, 13, 14, 15); \
+	STEPS(addG, rotate, 5, 9, 14, 20, 16, 1, 6, 11, 0); \
+	STEPS(addG, rotate, 5, 9, 14, 20, 20, 5, 10, 15, 4); \
+	STEPS(addG, rotate, 5, 9, 14, 20, 24, 9, 14, 3, 8); \
+	STEPS(addG, rotate, 5, 9, 14, 20, 28, 13, 2, 7, 12); \
+	STEPS(addH, rotate, 4, 11, 16, 23, 32, 5, 8, 11, 14); \
+	STEPS(addH, rotate, 4, 11, 16, 23, 36, 1, 4, 7, 10); \
+	STEPS(addH, rotate, 4, 11, 16, 23, 40, 13, 0, 3, 6); \
+	STEPS(addH, rotate, 4, 11, 16, 23, 44, 9, 12, 15, 2); \
+	STEPS(addI, rotate, 6, 10, 15, 21, 48, 0, 7, 14, 5); \
+	STEPS(addI, rotate, 6, 10, 15, 21, 52, 12, 3, 10, 1); \
+	STEPS(addI, rotate, 6, 10, 15, 21, 56, 8, 15, 6, 13); \
+	STEPS(addI, rotate, 6, 10, 15, 21, 60, 4, 11, 2, 9); \
+	VPADDD  0(DI), Y0, Y0; \
+	VPADDD  32(DI), Y1, Y1; \
+	VPADDD  64(DI), Y2, Y2; \
+	VPADDD  96(DI), Y3, Y3; \
+	VMOVDQU Y0, 0(DI); \
+	VMOVDQU Y1, 32(DI); \
+	VMOVDQU Y2, 64(DI); \
+	VMOVDQU Y3, 96(DI); \
+	ADDQ $64, DX; \
+	CMPQ DX, CX; \
+	JB   loop; \
+	VZEROUPPER
 
 // func hashBlocksAVX2(state *laneStates, inputs *[laneCount]*byte, length int)
 TEXT ·hashBlocksAVX2(SB), 0, $544-24
 	MOVQ state+0(FP), DI
 	MOVQ inputs+8(FP), SI
 	MOVQ length+16(FP), CX
-	XORQ DX, DX
-	LEAQ 31(SP), R8
-	ANDQ $-32, R8
-	VPCMPEQD Y14, Y14, Y14
-	VMOVDQU 0(DI), Y0
-	VMOVDQU 32(DI), Y1
-	VMOVDQU 64(DI), Y2
-	VMOVDQU 96(DI), Y3
+	HASH_BLOCKS(ADD_F, ADD_G, ADD_H, ADD_I, ROTATE_SHIFTS)
+	RET
 
-loop:
-	TRANSPOSE_QUARTER(0)
-	STEPS_F(0, 0, 1, 2, 3)
-	TRANSPOSE_QUARTER(1)
-	STEPS_F(4, 4, 5, 6, 7)
-	TRANSPOSE_QUARTER(2)
-	STEPS_F(8, 8, 9, 10, 11)
-	TRANSPOSE_QUARTER(3)
-	STEPS_F(12, 12, 13, 14, 15)
-	STEPS_G(16, 1, 6, 11, 0)
-	STEPS_G(20, 5, 10, 15, 4)
-	STEPS_G(24, 9, 14, 3, 8)
-	STEPS_G(28, 13, 2, 7, 12)
-	STEPS_H(32, 5, 8, 11, 14)
-	STEPS_H(36, 1, 4, 7, 10)
-	STEPS_H(40, 13, 0, 3, 6)
-	STEPS_H(44, 9, 12, 15, 2)
-	STEPS_I(48, 0, 7, 14, 5)
-	STEPS_I(52, 12, 3, 10, 1)
-	STEPS_I(56, 8, 15, 6, 13)
-	STEPS_I(60, 4, 11, 2, 9)
-	VPADDD  0(DI), Y0, Y0
-	VPADDD  32(DI), Y1, Y1
-	VPADDD  64(DI), Y2, Y2
-	VPADDD  96(DI), Y3, Y3
-	VMOVDQU Y0, 0(DI)
-	VMOVDQU Y1, 32(DI)
-	VMOVDQU Y2, 64(DI)
-	VMOVDQU Y3, 96(DI)
-
-	ADDQ $64, DX
-	CMPQ DX, CX
-	JB   loop
-
-	VZEROUPPER
+// func hashBlocksAVX512(state *laneStates, inputs *[laneCount]*byte, length int)
+TEXT ·hashBlocksAVX512(SB), 0, $544-24
+	MOVQ state+0(FP), DI
+	MOVQ inputs+8(FP), SI
+	MOVQ length+16(FP), CX
+	HASH_BLOCKS(ADD_F_AVX512, ADD_G_AVX512, ADD_H_AVX512, ADD_I_AVX512, ROTATE_AVX512)
 	RET
