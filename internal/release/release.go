@@ -72,6 +72,7 @@ const KeyRights = Release050
 
 // RecoveryPhases makes control reject a change of the header that is no transition of a metadata recovery.
 const RecoveryPhases = Release050
+
 // SealedPayloads adds the payloads outside TLS's records. The protocol versions of a connection's two ends select them.
 const SealedPayloads = Release050
 
