@@ -10,8 +10,16 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 )
 
-// fullVoterTimeout keeps a short lack of space, such as one during a compaction, from moving a whole store.
-const fullVoterTimeout = time.Minute
+const (
+	// fullVoterTimeout keeps a short lack of space, such as one during a compaction, from moving a whole store.
+	fullVoterTimeout = time.Minute
+	// The only absent voter of a set is awaited for returnDelayFactor times voter_replacement_delay, but for no more than
+	// maxReturnDelay on that account. A reboot then copies no store (journal/voter-return-delay.md).
+	returnDelayFactor = 15
+	maxReturnDelay    = 5 * time.Minute
+	// A voter whose stores lack a quarter of the largest of its set, and minRefillBytes, is still receiving them.
+	minRefillBytes = 1 << 30
+)
 
 // DescribeNode converts a node of the map for the placement package, with a DriveCount of zero.
 func DescribeNode(node *clusterpb.Node) placement.Node {
@@ -77,7 +85,7 @@ func (o *Observation) listSpares(hasStore hasStoreFunc, assigned []uint32) []pla
 // replaceVoters returns voterIDs with a spare in the position of each voter that must leave, as far
 // as its site has spares, and the spares that remain.
 func (o *Observation) replaceVoters(voterIDs []uint32, spares []placement.Node, hasStore hasStoreFunc) ([]uint32, []placement.Node) {
-	delay := cluster.Duration(o.Map.Settings().VoterReplacementDelayMs)
+	delay := o.chooseReplacementDelay(voterIDs, hasStore)
 	voters := make([]placement.Node, len(voterIDs))
 	for index, voterID := range voterIDs {
 		voters[index] = DescribeNode(o.Map.Nodes[voterID])
@@ -98,6 +106,28 @@ func (o *Observation) replaceVoters(voterIDs []uint32, spares []placement.Node, 
 		}
 	}
 	return placement.CollectIDs(voters), spares
+}
+
+// chooseReplacementDelay returns the absence after which a spare replaces one of voterIDs. With eight working voters,
+// a quorum survives the loss of any site, so the ninth may take longer to return. With seven, it does not.
+func (o *Observation) chooseReplacementDelay(voterIDs []uint32, hasStore hasStoreFunc) time.Duration {
+	delay := cluster.Duration(o.Map.Settings().VoterReplacementDelayMs)
+	var largestBytes uint64
+	for _, voterID := range voterIDs {
+		largestBytes = max(largestBytes, o.getIndexSpace(voterID).GetStoreBytes())
+	}
+	impairedCount := 0
+	for _, voterID := range voterIDs {
+		node, space := o.Map.Nodes[voterID], o.getIndexSpace(voterID)
+		isRefilling := largestBytes-space.GetStoreBytes() > max(largestBytes/4, minRefillBytes)
+		if !cluster.IsInService(node) || !hasStore(node) || o.isInMaintenance(node) || isRefilling || space.GetLowDurationMs() > 0 {
+			impairedCount++
+		}
+	}
+	if impairedCount > 1 {
+		return delay
+	}
+	return max(delay, min(returnDelayFactor*delay, maxReturnDelay))
 }
 
 func (o *Observation) getIndexSpace(nodeID uint32) *controlpb.IndexSpace {

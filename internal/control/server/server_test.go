@@ -166,9 +166,9 @@ func TestFencesOfOneRoundAreStaggered(t *testing.T) {
 	})
 }
 
-func TestDeadNodeLosesVotesAtOnceAndSlotsAfterTheDelay(t *testing.T) {
+func TestDeadNodeLosesVotesAndThenSlotsAfterTheirDelays(t *testing.T) {
 	configure := func(settings *clusterpb.Settings) {
-		settings.RebuildDelayMs, settings.VoterReplacementDelayMs = 25_000, 6000
+		settings.RebuildDelayMs, settings.VoterReplacementDelayMs = 25_000, 400 // The only absent voter has 6 s.
 	}
 	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
 		const deadID, spareID = 2, 11
