@@ -42,9 +42,11 @@ type AllocationRequest struct {
 	// UseReserve admits groups whose drives are full for clients, for the rewrites that free space and for the
 	// recovery points that must record them.
 	UseReserve bool
-	// RepackWidth, unless zero, admits only groups of that width that satisfy Map.AcceptsRepackedExtents.
+	// RepackWidth, unless zero, admits only groups of that width that satisfy Outage.AcceptsRepackedExtents.
 	// Other requests never get a wide group.
 	RepackWidth int
+	// Geometry, unless zero, is the two-site code of width RepackWidth that the packer writes. Control does not receive it.
+	Geometry erasure.Geometry
 	// NeedsHeadroom admits only groups whose drives stay far from full after an extent of OutputBytes object bytes.
 	NeedsHeadroom bool
 	OutputBytes   uint64

@@ -70,13 +70,15 @@ func (m *Map) FindUnavailableSites() [SiteCount]bool {
 }
 
 // HasUrgentRebuild reports whether any group rebuilds a slot while a site is unavailable. It covers the cluster,
-// because the rebuild of one drive reads from the drives of many groups.
+// because the rebuild of one drive reads from the drives of many groups. A rebuild into the absent site waits for it,
+// and does not count.
 func (m *Map) HasUrgentRebuild() bool {
 	if m.FindUnavailableSites() == [SiteCount]bool{} {
 		return false
 	}
+	outage := m.FindOutage()
 	for _, group := range m.Groups {
-		if !group.RebuildingSlots().IsEmpty() {
+		if !outage.RemoveAbsentSlots(group.RebuildingSlots()).IsEmpty() {
 			return true
 		}
 	}

@@ -23,11 +23,6 @@ func (m *Map) FindRepackWidth() (width int) {
 	return width
 }
 
-// AcceptsRepackedExtents reports whether group can store an extent on every slot, and is not being rebuilt.
-func (m *Map) AcceptsRepackedExtents(group *clusterpb.Group) bool {
-	return AcceptsExtents(group) && group.RebuildingSlots().IsEmpty() && m.FindOnlineSlots(group).Count() == len(group.DriveIds)
-}
-
 // FindFullSlots returns the slots of group whose drives are online and have only their reserve free.
 func (m *Map) FindFullSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].GetFull() && m.IsDriveOnline(driveID) })

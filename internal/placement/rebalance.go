@@ -197,3 +197,6 @@ func (b *siteBalancer) keepsSpread(group *Group, source, destination *driveState
 	slotsPerSite := len(group.Drives) / SiteCount
 	return !destination.inGroup && b.site.computePenalty(destination, slotsPerSite) <= b.site.computePenalty(source, slotsPerSite)
 }
+
+// ExcludeSite makes no drive of site eligible any more, so PlanMoves leaves its slots where they are.
+func (l *Layout) ExcludeSite(site int) { l.sites[site] = siteState{} }

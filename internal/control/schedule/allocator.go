@@ -105,7 +105,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 		}
 	}
 	nodeLoads := map[uint32]*nodeLoad{}
-	unavailableSites := o.Map.FindUnavailableSites()
+	unavailableSites, outage := o.Map.FindUnavailableSites(), o.Map.FindOutage()
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
 		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary)*drive.BlockSize) * 100 / float64(getSizePercent(group))}
@@ -133,7 +133,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 		candidate.reserveOpenOutputs(summary)
 		candidate.isFull = !o.Map.FindFullSlots(group).IsEmpty()
 		candidate.acceptsIngest = IsGroupWritable(o.Map, group)
-		candidate.acceptsRepacked = o.Map.AcceptsRepackedExtents(group)
+		candidate.acceptsRepacked = outage.AcceptsRepackedExtents(group)
 		exhausted := o.Map.FindFullSlots(group).Subtract(cluster.SelectSlots(group, func(driveID uint64) bool { return loads[driveID].acceptsRecoveryExtents }))
 		candidate.acceptsRecoveryExtents = isWritableWithoutSites(o.Map, group, exhausted)
 		if candidate.acceptsIngest || candidate.acceptsRepacked || candidate.acceptsRecoveryExtents {

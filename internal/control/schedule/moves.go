@@ -28,11 +28,13 @@ func CountPausableGroups(m *cluster.Map) int {
 // PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, exceed max_concurrent_moves or would delay an urgent
 // rebuild, starts moves that unblock rebuilds, drain drives or balance them, and creates groups once no move is left.
 // Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
+// Without a site, slots move inside the other two, and no group is created.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
 	moveCount, hasChurn := 0, o.Churn.detectChurn(o)
-	unavailableSites := o.Map.FindUnavailableSites()
-	hasOutage := slices.Contains(unavailableSites[:], true)
+	outage := o.Map.FindOutage()
+	_, lacksOneSite := outage.GetSite()
+	hasAllSites := !lacksOneSite && o.Map.FindUnavailableSites() == [cluster.SiteCount]bool{}
 	hasUrgentRebuild := o.Map.HasUrgentRebuild()
 	maxMoveCount := int(o.Map.Settings().MaxConcurrentMoves)
 	limitedGroups := o.listLimitedMoves()
@@ -57,15 +59,15 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		}
 	}
 	blockedSlots := o.listBlockedRebuilds()
-	if len(changed) > 0 || hasOutage && len(blockedSlots) == 0 || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+	if len(changed) > 0 || !hasAllSites && !lacksOneSite && len(blockedSlots) == 0 || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
 	layout := BuildLayout(o, func(uint32) bool { return true }, random)
 	layout.HasChurn = hasChurn
 	limit := CountPausableGroups(o.Map) - moveCount
 	moves := planRebuildMoves(layout, blockedSlots, limit)
-	if len(moves) == 0 && !hasOutage {
-		moves = o.planMoves(layout, min(limit, maxMoveCount-len(limitedGroups)))
+	if len(moves) == 0 && (hasAllSites || lacksOneSite && len(blockedSlots) == 0) {
+		moves = o.planMoves(layout, outage, min(limit, maxMoveCount-len(limitedGroups)))
 	}
 	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
@@ -73,7 +75,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		next.Move = &clusterpb.SlotMove{Id: next.Generation, Slot: uint32(move.Slot), DestinationDriveId: move.Destination}
 		changed = append(changed, next)
 	}
-	if moveCount+len(changed) > 0 || hasOutage {
+	if moveCount+len(changed) > 0 || !hasAllSites {
 		return changed
 	}
 	ingestWidth, repackWidth := o.chooseGroupWidths()
@@ -131,8 +133,8 @@ func (o *Observation) canContinueMove(group *clusterpb.Group) bool {
 }
 
 // planMoves returns at most limit moves: those of draining drives if there are any, otherwise those
-// that balance the drives.
-func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement.Move {
+// that balance the drives. No slot of an absent site moves.
+func (o *Observation) planMoves(layout *placement.Layout, outage cluster.Outage, limit int) []placement.Move {
 	var moves []placement.Move
 	for _, group := range listByID(o.Map.Groups) {
 		if len(moves) >= limit {
@@ -141,23 +143,27 @@ func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement
 		if !cluster.AcceptsExtents(group) {
 			continue
 		}
-		for slot := range cluster.SelectSlots(group, func(driveID uint64) bool { return IsDriveDraining(o.Map, driveID) }).All() {
+		draining := cluster.SelectSlots(group, func(driveID uint64) bool { return IsDriveDraining(o.Map, driveID) })
+		for slot := range outage.RemoveAbsentSlots(draining).All() {
 			if destination, err := layout.ReplaceSlot(group.Id, slot); err == nil {
 				moves = append(moves, placement.Move{Group: group.Id, Slot: slot, Destination: destination})
 				break
 			}
 		}
 	}
-	if len(moves) > 0 {
+	if len(moves) > 0 || o.Map.HasUrgentRebuild() {
 		return moves
 	}
-	return layout.PlanMoves(limit, func(groupID uint32) bool { return o.isGroupHealthy(o.Map.Groups[groupID]) })
+	if site, isActive := outage.GetSite(); isActive {
+		layout.ExcludeSite(site)
+	}
+	return layout.PlanMoves(limit, func(groupID uint32) bool { return o.isGroupHealthy(o.Map.Groups[groupID], outage) })
 }
 
-func (o *Observation) isGroupHealthy(group *clusterpb.Group) bool {
-	return cluster.AcceptsExtents(group) && cluster.SelectSlots(group, o.Map.IsDriveOnline).Count() == len(group.DriveIds) &&
+func (o *Observation) isGroupHealthy(group *clusterpb.Group, outage cluster.Outage) bool {
+	return cluster.AcceptsExtents(group) && outage.AreDrivesOnline(group) &&
 		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return cluster.IsSealedData(class) && !class.UnrepairedSlots().IsEmpty()
+			return cluster.IsSealedData(class) && !outage.RemoveAbsentSlots(class.UnrepairedSlots()).IsEmpty()
 		})
 }
 

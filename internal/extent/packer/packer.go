@@ -3,6 +3,7 @@
 package packer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -65,7 +66,7 @@ type Extent struct {
 
 // Open allocates an extent in a group of width request.RepackWidth.
 func (p *Packer) Open(ctx context.Context, request cluster.AllocationRequest) (*Extent, error) {
-	geometry := erasure.DefaultGeometry(request.RepackWidth)
+	geometry := cmp.Or(request.Geometry, erasure.DefaultGeometry(request.RepackWidth))
 	encoder, err := erasure.NewEncoder(geometry)
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func (e *Extent) AppendStripe(ctx context.Context, records []format.Record) erro
 	for _, record := range records {
 		record.Data.Release()
 	}
-	header, err := format.ParseUnitHeader(units[0].Bytes, e.row.Id, header.StripeBlock) // Now with the unit checksums.
+	header, err := format.ParseUnitHeader(units[e.geometry.DataSlot(0)].Bytes, e.row.Id, header.StripeBlock) // Now with the unit checksums.
 	if err != nil {
 		return err
 	}

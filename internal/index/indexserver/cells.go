@@ -40,8 +40,10 @@ func (s *Server) move(ctx context.Context, descriptor *replication.Descriptor, c
 	return nil
 }
 
-func isCellUp(clusterMap *cluster.Map, cell *clusterpb.Cell) bool {
-	return len(cell.GetNodeIds()) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() })
+// isCellUp reports whether ranges may move to cell. In an outage, a range that moves keeps its voters in the absent
+// site, so it has three in each site (I11) and as many live ones as before. Its leader swaps them when the site returns.
+func isCellUp(outage cluster.Outage, cell *clusterpb.Cell) bool {
+	return len(cell.GetNodeIds()) > 0 && outage.AreNodesUp(cell.NodeIds)
 }
 
 // balanceCells starts moves of ranges that this store leads to cells with less load or size.
@@ -57,9 +59,10 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 	if !isBusy && !includeSize {
 		return nil
 	}
+	outage := clusterMap.FindOutage()
 	var otherCells []*clusterpb.Cell
 	for _, cell := range clusterMap.Cells {
-		if cell.Id != ownCell.Id && isCellUp(clusterMap, cell) {
+		if cell.Id != ownCell.Id && isCellUp(outage, cell) {
 			otherCells = append(otherCells, cell)
 		}
 	}
@@ -68,22 +71,23 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 		return nil
 	}
 	if isBusy {
-		s.moveByLoad(ranges, ownCell, ownLoad, targets)
+		s.moveByLoad(ranges, ownCell, ownLoad, targets, outage)
 	}
 	if !includeSize {
 		return nil
 	}
 	// Sizes lag behind moves, so none starts while another is in progress.
 	replicas := s.host.ListReplicas()
-	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell) }) {
+	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell, outage) }) {
 		return nil
 	}
 	return s.moveBySize(replicas, ranges, targets)
 }
 
-func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell) bool {
+// isSettledIn reports whether the range has completed its move to cell, as far as outage allows.
+func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell, outage cluster.Outage) bool {
 	for _, replica := range descriptor.Replicas {
-		if !slices.Contains(cell.NodeIds, replica.NodeId) {
+		if !slices.Contains(cell.NodeIds, replica.NodeId) && !outage.ContainsSite(replica.Site) {
 			return false
 		}
 	}
@@ -95,8 +99,13 @@ func (s *Server) sampleCells(ctx context.Context, cells []*clusterpb.Cell) []cel
 	ctx, cancel := context.WithTimeout(ctx, getLoadTimeout)
 	defer cancel()
 	var loads []cellLoad
+	nodes := s.config.Source.Map().Nodes
 	for _, i := range rand.Perm(len(cells))[:min(len(cells), sampledCellCount)] {
-		nodeID := cells[i].NodeIds[rand.IntN(len(cells[i].NodeIds))]
+		liveIDs := slices.DeleteFunc(slices.Clone(cells[i].NodeIds), func(nodeID uint32) bool { return nodes[nodeID].GetDown() })
+		if len(liveIDs) == 0 {
+			continue
+		}
+		nodeID := liveIDs[rand.IntN(len(liveIDs))]
 		if load, err := indexpb.GetLoadMethod.Call(ctx, s.config.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}); err == nil && !load.SpaceLow {
 			loads = append(loads, cellLoad{cells[i], load})
 		}
@@ -116,7 +125,7 @@ func (s *Server) startMove(descriptor *replication.Descriptor, cellID uint32) {
 // moveByLoad counts a range for the cell that it is assigned to, so it need not wait for earlier
 // moves to finish. Loads are noisy, and a range that changes its leader is counted twice or not at all
 // for a tick, so it acts on a cumulative sum: the smaller the imbalance, the more rounds it must last.
-func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, ownLoad float64, targets []cellLoad) {
+func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, ownLoad float64, targets []cellLoad, outage cluster.Outage) {
 	const minLoadShare, minImbalanceSum = 1.0 / 256, 0.4
 	plan := newMovePlan(ownLoad, targets, func(target cellLoad) float64 { return target.CellLoad })
 	if s.cellImbalanceSum = max(0, s.cellImbalanceSum+minTargetShare-plan.findLowestAmount()/ownLoad); s.cellImbalanceSum < minImbalanceSum {
@@ -125,7 +134,7 @@ func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, own
 	s.cellImbalanceSum = 0
 	plan.quota *= s.load.Load().LedLoadByCell[ownCell.Id] / ownLoad
 	for _, i := range rand.Perm(len(ranges)) {
-		if load := s.computeLoad(ranges[i].rates); isSettledIn(ranges[i].descriptor, ownCell) && load >= minLoadShare*ownLoad {
+		if load := s.computeLoad(ranges[i].rates); isSettledIn(ranges[i].descriptor, ownCell, outage) && load >= minLoadShare*ownLoad {
 			if cellID := plan.chooseCell(load); cellID != 0 {
 				s.startMove(ranges[i].descriptor, cellID)
 			}

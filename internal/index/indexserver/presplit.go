@@ -13,7 +13,7 @@ import (
 // leader, so that tomorrow's load starts as well spread as today's. It is repeated, and idempotent.
 func (s *Server) startPresplit(active *activeRange, descriptor *replication.Descriptor) {
 	lastKey, cell := active.getLastKey(), s.findOwnCell()
-	if len(lastKey) < indexkey.BucketIDSize || cell == nil || !isSettledIn(descriptor, cell) {
+	if len(lastKey) < indexkey.BucketIDSize || cell == nil || !isSettledIn(descriptor, cell, s.config.Source.Map().FindOutage()) {
 		return
 	}
 	keys := s.presplitter.ChooseKeys(rangestate.GetSpan(descriptor), lastKey)
@@ -41,7 +41,7 @@ func (s *Server) followPredecessor(ctx context.Context, descriptor *replication.
 	}
 	clusterMap := s.config.Source.Map()
 	cell := clusterMap.Cells[cellID]
-	if descriptor.CellId == cellID || !isCellUp(clusterMap, cell) || len(s.sampleCells(ctx, []*clusterpb.Cell{cell})) == 0 {
+	if descriptor.CellId == cellID || !isCellUp(clusterMap.FindOutage(), cell) || len(s.sampleCells(ctx, []*clusterpb.Cell{cell})) == 0 {
 		return nil
 	}
 	return s.move(ctx, descriptor, cellID)

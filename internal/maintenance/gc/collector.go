@@ -128,7 +128,9 @@ func (c *collector) isWaitingForRewrite(row *clusterpb.Extent) bool {
 	isMeasured := row.State == clusterpb.Extent_SEALED && row.GarbageBytes < row.RecordBytes && 0 <= ageMs && ageMs < clusterMap.Settings().AuditPeriodMs
 	// New garbage can turn a re-encoding into a compaction, which may use the reserve.
 	hasFinalReason := row.RepackReason == clusterpb.RepackReason_COMPACT || cluster.IsUrgent(row.RepackReason) && !repack.IsSparse(row, clusterMap.Settings())
-	return isMeasured && hasFinalReason
+	// A re-encoding can wait for a site for longer than erasure_period, and hints of garbage can be lost.
+	needsErasureProof := row.GarbageBytes == 0 && clusterMap.IsErasureDue(row, c.Clock.Now().UnixMilli())
+	return isMeasured && hasFinalReason && !needsErasureProof
 }
 
 func (c *collector) collectExtent(ctx context.Context, extentID uint64) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -110,7 +111,7 @@ func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID u
 	clusterMap := s.Source.Map()
 	periodMs := clusterMap.Settings().ErasurePeriodMs
 	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, ErasedBeforeMs: startMs, DeadlineMs: startMs + periodMs}
-	dueCounts := map[string]int{}
+	dueCounts, outage := map[string]int{}, clusterMap.FindOutage()
 	for _, row := range rows {
 		if cluster.IsRecoveryExtent(row.Id) != (kind == clusterpb.ErasureReport_RECOVERY_EXTENTS) {
 			continue
@@ -123,7 +124,7 @@ func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID u
 			report.DeadlineMs = min(report.DeadlineMs, erasedBeforeMs+periodMs)
 		}
 		if clusterMap.IsErasureDue(row, startMs) {
-			dueCounts[describeErasureStep(row)]++
+			dueCounts[describeErasureStep(row, clusterMap, outage)]++
 		}
 	}
 	var details []string
@@ -134,8 +135,11 @@ func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID u
 	return report
 }
 
-func describeErasureStep(row *clusterpb.Extent) string {
+func describeErasureStep(row *clusterpb.Extent, clusterMap *cluster.Map, outage cluster.Outage) string {
+	_, mayRewrite := outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
 	switch {
+	case row.HasProvisionalSeal:
+		return "to seal once absent drives are back or removed"
 	case row.State == clusterpb.Extent_OPEN:
 		return "open"
 	case row.State == clusterpb.Extent_QUARANTINED:
@@ -144,6 +148,9 @@ func describeErasureStep(row *clusterpb.Extent) string {
 		return "retained"
 	case row.Unrecoverable:
 		return "undecodable"
+	case cluster.IsUrgent(row.RepackReason) && !mayRewrite:
+		site, _ := outage.GetSite()
+		return fmt.Sprintf("to rewrite once site %s is back or replaced", clusterMap.Header.Sites[site].Name)
 	case cluster.IsUrgent(row.RepackReason):
 		return "to rewrite"
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
@@ -73,7 +74,11 @@ func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, err
 	query.Filter = cluster.UrgentRepackableExtents
 	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return cluster.IsUrgent(row.RepackReason) })
 	rowCounts := map[clusterpb.RepackReason]int{}
+	outage, nowMs := clusterMap.FindOutage(), r.Clock.Now().UnixMilli()
 	err = cluster.VisitExtentsWithTimeout(ctx, r.Table, query, maintenance.CallTimeout, func(row *clusterpb.Extent) error {
+		if _, isPermitted := repack.ChooseOutputGeometry(clusterMap, outage, row, nowMs); !isPermitted {
+			return nil
+		}
 		if rowCounts[row.RepackReason]++; cluster.IsUrgent(row.RepackReason) && rowCounts[row.RepackReason] <= maxRepackCandidates {
 			rows = append(rows, row)
 		}
@@ -91,18 +96,35 @@ func (r *repacker) getOutputLimit(reason clusterpb.RepackReason) uint64 {
 // Unless it is urgent, an extent that lacks a shard is left to repair.
 func (r *repacker) selectBatch(rows []*clusterpb.Extent) repack.Batch {
 	clusterMap := r.Source.Map()
-	isAllowed := map[clusterpb.RepackReason]bool{}
+	outage, nowMs := clusterMap.FindOutage(), r.Clock.Now().UnixMilli()
+	type output struct {
+		reason   clusterpb.RepackReason
+		geometry erasure.Geometry
+	}
+	isAllowed := map[output]bool{}
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *clusterpb.Extent) bool {
-		if _, isKnown := isAllowed[row.RepackReason]; !isKnown {
-			_, isAllowed[row.RepackReason] = repack.PlanAllocation(clusterMap, row.RepackReason)
+		geometry, isPermitted := repack.ChooseOutputGeometry(clusterMap, outage, row, nowMs)
+		key := output{row.RepackReason, geometry}
+		if _, isKnown := isAllowed[key]; !isKnown {
+			_, isAllowed[key] = repack.PlanAllocation(clusterMap, row.RepackReason, geometry)
 		}
-		return !isAllowed[row.RepackReason] || !cluster.IsUrgent(row.RepackReason) && !row.MissingSlots().IsEmpty() ||
+		return !isPermitted || !isAllowed[key] || !cluster.IsUrgent(row.RepackReason) && !row.MissingSlots().IsEmpty() ||
 			clusterMap.GroupMaintainer(clusterMap.Groups[cluster.ExtentGroupID(row.Id)]) != r.NodeID
 	})
-	settings, nowMs := clusterMap.Settings(), r.Clock.Now().UnixMilli()
-	return repack.SelectBatch(rows, r.getOutputLimit(repack.SelectBatchReason(rows)), func(row *clusterpb.Extent) bool {
+	if len(rows) == 0 {
+		return repack.Batch{}
+	}
+	getOutputGeometry := func(row *clusterpb.Extent) erasure.Geometry {
+		geometry, _ := outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
+		return geometry
+	}
+	geometry, settings := getOutputGeometry(rows[0]), clusterMap.Settings()
+	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return getOutputGeometry(row) != geometry })
+	batch := repack.SelectBatch(rows, r.getOutputLimit(repack.SelectBatchReason(rows)), func(row *clusterpb.Extent) bool {
 		return nowMs-row.SealedMs >= 2*settings.RepackAgeMs || row.SealedMs > nowMs
 	})
+	batch.OutputGeometry = geometry
+	return batch
 }
 
 // rewriteBatch moves the referenced records of the inputs. An input that cannot be read causes readErr, and does not stop the others.
@@ -110,7 +132,7 @@ func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readEr
 	plan := repack.Plan{StartedMs: r.Clock.Now().UnixMilli()}
 	executePlan := func() {
 		var recordErr error
-		recordErr, err = r.config.Rewriter.Execute(ctx, &plan, batch.Reason)
+		recordErr, err = r.config.Rewriter.Execute(ctx, &plan, batch)
 		readErr = cmp.Or(readErr, recordErr)
 	}
 	for _, row := range batch.Inputs {

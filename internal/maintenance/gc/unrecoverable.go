@@ -177,7 +177,7 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 		for _, entry := range entries {
 			plan.AddRecord(entry)
 		}
-		readErr, err := c.config.Rewriter.Execute(ctx, &plan, clusterpb.RepackReason_COMPACT)
+		readErr, err := c.config.Rewriter.Execute(ctx, &plan, repack.Batch{Reason: clusterpb.RepackReason_COMPACT})
 		if err != nil || readErr != nil && !errors.Is(readErr, format.ErrCorrupt) {
 			return 0, errors.Join(readErr, err)
 		}

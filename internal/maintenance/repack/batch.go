@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Batch is the inputs whose records share an output.
@@ -13,6 +14,8 @@ type Batch struct {
 	Reason    clusterpb.RepackReason
 	Inputs    []*clusterpb.Extent
 	liveBytes uint64
+	// OutputGeometry is the result of Outage.ChooseOutputGeometry for every input.
+	OutputGeometry erasure.Geometry
 }
 
 func countLiveBytes(row *clusterpb.Extent) uint64 {

@@ -110,7 +110,7 @@ func TestPlanAllocation(t *testing.T) {
 		test.modify(clusterMap)
 		var actual [3]int
 		for index, reason := range []clusterpb.RepackReason{pack, reencode, compact} {
-			if request, ok := PlanAllocation(clusterMap, reason); ok {
+			if request, ok := PlanAllocation(clusterMap, reason, 0); ok {
 				actual[index] = request.RepackWidth
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -56,15 +57,24 @@ func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *pac
 
 // PlanAllocation returns the request for an output, and false while rewrites for that reason are paused.
 // Packing waits for the widest code and for spare capacity. The other reasons take the widest code that is
-// available, and compaction, which frees space, may use the reserve. No group is available without a site.
-func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (cluster.AllocationRequest, bool) {
-	needsHeadroom := !cluster.IsUrgent(reason) || reason == clusterpb.RepackReason_ERASE // An erasure may free almost nothing.
-	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: needsHeadroom}
+// available, and compaction, which frees space, may use the reserve. geometry is a result of Outage.ChooseOutputGeometry,
+// which must still apply.
+func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason, geometry erasure.Geometry) (cluster.AllocationRequest, bool) {
+	outage := clusterMap.FindOutage()
+	if current, isPermitted := outage.ChooseOutputGeometry(geometry); !isPermitted || current != geometry {
+		return cluster.AllocationRequest{}, false
+	}
+	// An erasure may free almost nothing, and a rewrite without a site adds no protection.
+	needsHeadroom := !cluster.IsUrgent(reason) || reason == clusterpb.RepackReason_ERASE || reason == clusterpb.RepackReason_REENCODE && geometry != 0
+	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: needsHeadroom, Geometry: geometry}
 	targetWidth := clusterMap.FindRepackWidth()
 	for _, group := range clusterMap.Groups {
 		width := len(group.DriveIds)
 		isAllowed := width == targetWidth || width < targetWidth && cluster.IsUrgent(reason)
-		if isAllowed && width > request.RepackWidth && clusterMap.AcceptsRepackedExtents(group) && (request.UseReserve || clusterMap.FindFullSlots(group).IsEmpty()) {
+		if geometry != 0 {
+			isAllowed = width == geometry.Width()
+		}
+		if isAllowed && width > request.RepackWidth && outage.AcceptsRepackedExtents(group) && (request.UseReserve || clusterMap.FindFullSlots(group).IsEmpty()) {
 			request.RepackWidth = width
 		}
 	}
@@ -73,21 +83,24 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (clu
 
 // Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
 // where it is and does not stop the others; readErr is one such failure, and matches format.ErrCorrupt only if all do.
-func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.RepackReason) (readErr, err error) {
+func (r *Rewriter) Execute(ctx context.Context, plan *Plan, batch Batch) (readErr, err error) {
 	defer func() { *plan = Plan{StartedMs: plan.StartedMs} }()
 	if len(plan.records) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	request, ok := PlanAllocation(r.Source.Map(), reason)
+	request, ok := PlanAllocation(r.Source.Map(), batch.Reason, batch.OutputGeometry)
 	if !ok {
 		return nil, cluster.ErrNoWritableGroup
 	}
 	if err := plan.mergeRecords(ctx, r.Index); err != nil {
 		return nil, err
 	}
-	request.OutputBytes = plan.recordBytes
+	// Control converts OutputBytes to the bytes of a slot by the three-site code.
+	threeSiteGeometry := erasure.DefaultGeometry(request.RepackWidth)
+	geometry := cmp.Or(batch.OutputGeometry, threeSiteGeometry)
+	request.OutputBytes = plan.recordBytes * uint64(threeSiteGeometry.DataShards()) / uint64(geometry.DataShards())
 	r.hook.Reach(PointBeforeAllocate)
 	output, err := r.packer.Open(ctx, request)
 	if err != nil {
