@@ -398,6 +398,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Unapplied work](unapplied-work.md)
 - [Versioning and lifecycle rules](versioning.md)
 - [Videos in an overload](videos-in-an-overload.md)
+- [When a spare replaces an absent voter](voter-return-delay.md)
+- [Working without a site](working-without-a-site.md)
 - [The cost of a wake-up](wake-ups.md)
 - [GOMAXPROCS follows the load](processor-count.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)

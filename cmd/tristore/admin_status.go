@@ -192,6 +192,13 @@ type capacityReport struct {
 	Uploads adminapi.UploadUsage `json:"incomplete_uploads"`
 }
 
+func describeTwoSiteWrites(capacity adminapi.Capacity) string {
+	if capacity.TwoSiteWriteDays == nil {
+		return "of new objects fit in two sites"
+	}
+	return fmt.Sprintf("of new objects fit in two sites: %.1f days at the rate of this outage", *capacity.TwoSiteWriteDays)
+}
+
 func newCapacityCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[capacityReport]{
 		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (capacityReport, error) {
@@ -218,6 +225,7 @@ func newCapacityCommand(flags *adminFlags) *cobra.Command {
 			rows.addRow("open", formatBytes(report.OpenBytes), fmt.Sprintf("%d open extents, preallocation and files that await deletion", report.OpenExtents))
 			rows.addRow("all shards", formatBytes(report.ShardBytes), fmt.Sprintf("including %s of data in %s incomplete uploads", formatBytes(report.Uploads.Bytes), uploadCount))
 			rows.addRow("available", formatBytes(report.AvailableBytes), "of "+formatBytes(report.TotalBytes)+" online")
+			rows.addRow("  without a site", formatBytes(report.TwoSiteWriteBytes), describeTwoSiteWrites(report.Capacity))
 			rows.flush()
 		},
 	}.attach(flags, &cobra.Command{Use: "capacity", Short: "Divide the drives' bytes into live data, padding, parity and garbage"})

@@ -105,6 +105,18 @@ func TestParseScopes(t *testing.T) {
 	}
 }
 
+func TestPlanReportsTheDaysOfWritesWithoutASite(t *testing.T) {
+	// Half of 177 TB is stored. The other 60 TB of each site hold 50 TB in the code 10+2, and 86.4 TB arrive in 100 days.
+	output, _, err := executeCommand(strings.Fields("plan --json --nodes-per-site 12 --drives-per-node 10 --drive-size 1TB --trials 1 --stored 88TB --put-rate 1 --object-size 10MB")...)
+	var report planReport
+	if err := errors.Join(err, json.Unmarshal([]byte(output), &report)); err != nil {
+		t.Fatal(err)
+	}
+	if dayCount := report.TwoSiteWriteDays; dayCount == nil || *dayCount < 55 || *dayCount > 58 {
+		t.Errorf("the plan is %s, expected 55 to 58 days", output)
+	}
+}
+
 func TestPlan(t *testing.T) {
 	output, _, err := executeCommand(strings.Fields("plan --json --nodes-per-site 12 --drives-per-node 10 --drive-size 1TB --failed-drives 200 --trials 100")...)
 	var report planReport
@@ -114,7 +126,7 @@ func TestPlan(t *testing.T) {
 	if report.Code != "18+18" || report.GroupCount != 80 || report.UsableBytes < 175e12 || report.UsableBytes > 180e12 || report.SimulatedProbability != 1 {
 		t.Errorf("the plan is %+v", report)
 	}
-	for arguments, expected := range map[string]string{"--nodes-per-site 2": "index role", "--group-width 7": "group width is 7", "--trials 0": "--trials", "--drives-per-node 0": "positive"} {
+	for arguments, expected := range map[string]string{"--stored 1PB": "usable capacity", "--nodes-per-site 2": "index role", "--group-width 7": "group width is 7", "--trials 0": "--trials", "--drives-per-node 0": "positive"} {
 		if _, _, err := executeCommand(strings.Fields("plan " + arguments)...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("plan %s: error is %v, expected %q", arguments, err, expected)
 		}

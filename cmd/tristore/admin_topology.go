@@ -65,13 +65,18 @@ func newSafeToRemoveCommand(flags *adminFlags) *cobra.Command {
 
 func newMaintenanceCommand(flags *adminFlags) *cobra.Command {
 	var duration time.Duration
-	command := adminAction[adminapi.Change]{
+	var command *cobra.Command
+	command = adminAction[adminapi.Change]{
 		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Change, error) {
-			return adminapi.SetMaintenance.Call(ctx, client, adminapi.MaintenanceRequest{Targets: targets, Seconds: duration.Seconds()})
+			request := adminapi.MaintenanceRequest{Targets: targets, Seconds: duration.Seconds()}
+			return client.StartMaintenance(ctx, request, func(step string) { fmt.Fprintln(command.ErrOrStderr(), escapeText(step)) })
 		},
 		print: newChangePrinter("set the maintenance period of"),
 	}.attach(flags, newTargetCommand(flags, "maintenance", "Defer the rebuilding of nodes that will be down for a while",
-		"Until the period ends, the nodes keep their slots and their votes. It applies to sites and nodes."))
+		`Until the period ends, the nodes keep their slots and their votes. It applies to sites and nodes.
+
+If the stop is safe only after that, as in a site outage, the command first hands the nodes' votes to spares and
+seals the open extents from before the outage, and waits for both. It is safe to interrupt and to repeat.`))
 	command.Flags().DurationVar(&duration, "for", time.Hour, "length of the period, at most 168h; 0 ends it")
 	return command
 }

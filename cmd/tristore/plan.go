@@ -33,6 +33,7 @@ type planFlags struct {
 	settings                                  *clusterpb.Settings
 	driveSize, repairRate, objectSize         config.Size
 	scenario                                  placement.Scenario
+	storedSize                                config.Size
 	seed                                      uint64
 	printJSON                                 bool
 }
@@ -60,6 +61,7 @@ type planReport struct {
 	// The object bytes that are not yet repacked, and the drive bytes that ingest extents occupy until their quarantine ends.
 	RepackBacklogBytes uint64 `json:"repack_backlog_bytes"`
 	IngestShardBytes   uint64 `json:"ingest_shard_bytes"`
+	twoSiteEstimate
 }
 
 func newPlanCommand() *cobra.Command {
@@ -94,7 +96,8 @@ Rebuild times are lower bounds for full drives.`,
 	flags.IntVar(&values.scenario.GroupWidth, "group-width", 0, "12, 24 or 36; 0 selects the default")
 	flags.IntVar(&values.scenario.RepackGroupWidth, "repack-group-width", 0, "63, 96 or 144, or the group width for no wide groups; 0 selects the default")
 	flags.TextVar(&values.objectSize, "object-size", config.Size(160_000), "mean `size` of an object")
-	flags.Float64Var(&values.putRate, "put-rate", 0, "mean PUTs per second of a day, for the repacking backlog")
+	flags.Float64Var(&values.putRate, "put-rate", 0, "mean PUTs per second of a day, for the repacking backlog and the days of writes without a site")
+	flags.TextVar(&values.storedSize, "stored", config.Size(0), "`size` of the objects that are stored when a site goes down")
 	flags.IntVar(&values.scenario.FailedDriveCount, "failed-drives", 0, "drives that fail during the outage (default 2.5% of the other two sites, rounded up)")
 	flags.IntVar(&values.scenario.TrialCount, "trials", 100_000, "Monte Carlo trials")
 	flags.Uint64Var(&values.seed, "seed", 1, "seed of the placement and of the trials")
@@ -135,9 +138,13 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 	_, ingestRatio := format.EstimateExpansion(ingestGeometry, uint64(f.objectSize))
 	shardBytes := float64(estimate.UsableBytes) * float64(geometry.Width()) / float64(geometry.DataShards())
 	objectBytes := uint64(shardBytes / packedRatio)
+	if uint64(f.storedSize) > objectBytes {
+		return planReport{}, fmt.Errorf("--stored is %s, expected at most the usable capacity of %s", formatBytes(uint64(f.storedSize)), formatBytes(objectBytes))
+	}
 	bytesPerMs := f.putRate * float64(f.objectSize) / 1000
 	return planReport{
-		PaddingBytes: estimate.UsableBytes - objectBytes, ParityBytes: uint64(shardBytes) - estimate.UsableBytes,
+		twoSiteEstimate: f.estimateTwoSiteWrites(estimate.IngestWidth, float64(objectBytes-uint64(f.storedSize))*packedRatio),
+		PaddingBytes:    estimate.UsableBytes - objectBytes, ParityBytes: uint64(shardBytes) - estimate.UsableBytes,
 		IngestCode: ingestGeometry.String(), IngestGroupCount: estimate.IngestGroupCount, IngestProbability: estimate.IngestRisk.AnyUnreadable,
 		RepackBacklogBytes: uint64(bytesPerMs * float64(2*f.settings.RepackAgeMs)),
 		IngestShardBytes:   uint64(bytesPerMs * ingestRatio * float64(2*f.settings.RepackAgeMs+f.settings.QuarantinePeriodMs)),
@@ -186,6 +193,7 @@ func printPlan(output io.Writer, report planReport) {
 	if report.RepackBacklogBytes > 0 {
 		fields.addField("  Repacking backlog", "up to %s; with the quarantine it occupies %s raw", formatBytes(report.RepackBacklogBytes), formatBytes(report.IngestShardBytes))
 	}
+	fields.addField("  With a site down", "%s", report.describeTwoSiteWrites())
 	fields.addField("Tolerates", "any %d drives, or any site and any %d more drives, once fully written", report.Margin, report.OutageMargin)
 	fields.addField("Scenario", "one site is down and %d random drives of the others fail at once", report.FailedDriveCount)
 	fields.addField("  Any object unreadable", "%.3g%% in %d trials; %.3g%% by formula", 100*report.SimulatedProbability, report.TrialCount, 100*report.FormulaProbability)

@@ -4,11 +4,34 @@ import (
 	"context"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
 )
 
 func (s *Service) checkStop(ctx context.Context, request adminapi.TargetRequest) (adminapi.Verdict, error) {
 	return s.runGuard(ctx, request.Targets, (*health.Snapshot).CheckStop)
+}
+
+func (s *Service) prepareStop(ctx context.Context, request adminapi.TargetRequest) (response adminapi.StopPreparation, err error) {
+	err = s.changeMap(ctx, func(*cluster.Map) (*clusterpb.MapUpdate, error) {
+		current, targets, err := s.resolveOnSnapshot(ctx, request.Targets)
+		if err != nil {
+			return nil, err
+		}
+		if len(targets.Drives) > 0 {
+			return nil, errDriveMaintenance
+		}
+		reasons := current.CheckStop(targets)
+		response = adminapi.StopPreparation{Verdict: adminapi.Verdict{Safe: len(reasons) == 0, Reasons: ensureList(reasons)}, PendingSteps: []string{}}
+		if response.Safe {
+			return nil, nil
+		}
+		change, steps := current.PlanStop(targets)
+		response.PendingSteps = ensureList(steps)
+		return change, nil
+	})
+	return response, err
 }
 
 func (s *Service) checkRemove(ctx context.Context, request adminapi.TargetRequest) (adminapi.Verdict, error) {

@@ -112,6 +112,7 @@ func (s *Service) Handler() http.Handler {
 	addRoute(routes, adminapi.ChangeSettings, requestTimeout, s.changeSettings)
 	addRoute(routes, adminapi.CheckStop, requestTimeout, s.checkStop)
 	addRoute(routes, adminapi.CheckRemove, requestTimeout, s.checkRemove)
+	addRoute(routes, adminapi.PrepareStop, requestTimeout, s.prepareStop)
 	addRoute(routes, adminapi.SetMaintenance, requestTimeout, s.setMaintenance)
 	addRoute(routes, adminapi.Drain, requestTimeout, s.drain)
 	addRoute(routes, adminapi.Activate, requestTimeout, s.activate)

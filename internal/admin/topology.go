@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -14,8 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/health"
 )
 
-// maxMaintenance bounds the time for which repair can be deferred by one request.
-const maxMaintenance = 7 * 24 * time.Hour
+var errDriveMaintenance = fmt.Errorf("%w: maintenance applies to nodes and sites; name the drive's node", errInvalid)
 
 // changeTargets commits the modifications that modify makes to the targets.
 func (s *Service) changeTargets(
@@ -55,12 +53,12 @@ func resolveNames(names []string) func(*cluster.Map) (health.Targets, error) {
 }
 
 func (s *Service) setMaintenance(ctx context.Context, request adminapi.MaintenanceRequest) (adminapi.Change, error) {
-	if request.Seconds < 0 || request.Seconds > maxMaintenance.Seconds() {
-		return adminapi.Change{}, fmt.Errorf("%w: maintenance of %.0f seconds, expected at most %v", errInvalid, request.Seconds, maxMaintenance)
+	if request.Seconds < 0 || request.Seconds > adminapi.MaxMaintenance.Seconds() {
+		return adminapi.Change{}, fmt.Errorf("%w: maintenance of %.0f seconds, expected at most %v", errInvalid, request.Seconds, adminapi.MaxMaintenance)
 	}
 	return s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, resolved health.Targets) error {
 		if len(resolved.Drives) > 0 {
-			return fmt.Errorf("%w: maintenance applies to nodes and sites; name the drive's node", errInvalid)
+			return errDriveMaintenance
 		}
 		var untilMs int64
 		if request.Seconds > 0 {

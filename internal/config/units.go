@@ -17,7 +17,7 @@ func (s *Size) UnmarshalText(text []byte) error {
 	trimmed := strings.TrimSpace(string(text))
 	digits := strings.TrimRightFunc(trimmed, unicode.IsLetter)
 	multiplier, isKnownUnit := map[string]float64{
-		"": 1, "k": 1e3, "m": 1e6, "g": 1e9, "t": 1e12, "ki": 1 << 10, "mi": 1 << 20, "gi": 1 << 30, "ti": 1 << 40,
+		"": 1, "k": 1e3, "m": 1e6, "g": 1e9, "t": 1e12, "p": 1e15, "ki": 1 << 10, "mi": 1 << 20, "gi": 1 << 30, "ti": 1 << 40, "pi": 1 << 50,
 	}[strings.TrimSuffix(strings.ToLower(trimmed[len(digits):]), "b")]
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	if err != nil || !isKnownUnit || number < 0 || number*multiplier >= math.MaxInt64 {

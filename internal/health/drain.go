@@ -18,20 +18,28 @@ func (s *Snapshot) CheckDrain(targets Targets) adminapi.DrainResponse {
 	return s.withChange(targets.BuildChange()).previewDrain(targets)
 }
 
-// previewDrain runs the schedulers' choices on a snapshot in which the targets are draining.
-func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
-	var response adminapi.DrainResponse
-	blockedReasons := map[string]bool{}
+// buildObservation returns an input for the schedulers in which no delay has ended.
+func (s *Snapshot) buildObservation() *schedule.Observation {
 	observation := &schedule.Observation{Map: s.Map, Summaries: s.summaries, NowMs: s.Now.UnixMilli(), Nodes: map[uint32]schedule.NodeObservation{}}
 	for nodeID, heartbeat := range s.heartbeats {
 		if node := s.Nodes[nodeID]; node != nil && !node.Down {
 			observation.Nodes[nodeID] = schedule.NodeObservation{Heartbeat: heartbeat}
 		}
 	}
+	return observation
+}
+
+// previewDrain runs the schedulers' choices on a snapshot in which the targets are draining.
+func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
+	var response adminapi.DrainResponse
+	blockedReasons := map[string]bool{}
+	observation := s.buildObservation()
+	outage := s.FindOutage()
 	layout := schedule.BuildLayout(observation, func(uint32) bool { return false }, rand.New(rand.NewPCG(0, 0)))
 	for _, groupID := range s.ListGroupIDs() {
 		group := s.Groups[groupID]
-		for slot := range cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) }).All() {
+		draining := cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) })
+		for slot := range outage.RemoveAbsentSlots(draining).All() {
 			if drained.containsDrive(s.Map, group.DriveIds[slot]) {
 				response.SlotCount++
 				response.Bytes += cluster.CountSlotBlocks(s.summaries[groupID]) * drive.BlockSize
@@ -59,8 +67,10 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 	if response.SlotCount > 0 && s.Settings().MaxConcurrentMoves == 0 {
 		blockedReasons["max_concurrent_moves is 0"] = true
 	}
-	if unavailableSites := s.FindUnavailableSites(); slices.Contains(unavailableSites[:], true) {
-		blockedReasons["a site is dark"] = true
+	for site, isUnavailable := range s.FindUnavailableSites() {
+		if isUnavailable && (!outage.ContainsSite(uint32(site)) || drained.hasTargetInSite(s.Map, uint32(site))) {
+			blockedReasons[fmt.Sprintf("site %s is dark", GetSiteName(s.Map, uint32(site)))] = true
+		}
 	}
 	if len(drained.Nodes) > 0 && len(s.IndexSurvey.FindUnservedSpans()) > 0 {
 		blockedReasons["some index keys have no serving leader, so their replicas cannot move"] = true

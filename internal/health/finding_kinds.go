@@ -70,7 +70,7 @@ var (
 	replicaUnverified = defineKind("REPLICA_UNVERIFIED", warning, "restarted replicas have not yet proved that they match the others",
 		"Wait before you stop another node. If this persists, start the other voters.")
 	voterDown = defineKind("VOTER_DOWN", warning, "voter sets have fewer than nine live voters",
-		"A running voter catches up unaided. A spare in the same site replaces a dead one after voter_replacement_delay; add one if the site has none.")
+		"A running voter catches up unaided. A spare in the same site replaces a dead one within minutes; add one if the site has none.")
 	driveFailed = defineKind("DRIVE_FAILED", warning, "drives have failed",
 		"Mount the drive again, or a new one at the same path. Keep the old drive until 'tristore admin safe-to-remove' approves it.")
 	driveRejected = defineKind("DRIVE_REJECTED", warning, "drive directories are not in use",
@@ -96,7 +96,11 @@ var (
 	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
 		"Raise scrub_bytes_per_second or scrub_period.")
 	erasureOverdue = defineKind("ERASURE_OVERDUE", warning, "deleted objects may have remained on drives for longer than erasure_period",
-		"Resolve the other findings first: rewrites need all sites and free space. If 'tristore admin progress' shows a backlog, raise erasure_period.")
+		"Resolve the other findings first: rewrites need free space, and most need all sites. If 'tristore admin progress' shows a backlog, raise erasure_period.")
+	rewritesWaiting = defineKind("REWRITES_WAITING", warning, "deleted objects stay in extents that have shards in the absent site, because a rewrite without it would lower their protection",
+		"Restore or replace the site. 'tristore admin erase status' lists the groups whose erasure is due.")
+	outageSpaceLow = defineKind("OUTAGE_SPACE_LOW", warning, "the live sites are full within a week at the write rate of the outage",
+		"Add drives to both live sites, or restore the absent one.")
 	rangeCannotSplit = defineKind("RANGE_CANNOT_SPLIT", warning, "index ranges are overloaded and cannot split",
 		"Strictly increasing keys load one range only. Put a varying component, such as the user, before the increasing one.")
 )

@@ -70,6 +70,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		s.addSealFindings(&findings)
 		s.addClockFindings(&findings)
 		s.addErasureFindings(&findings)
+		s.addOutageFindings(&findings, status.Capacity)
 		s.addRecoveryFindings(&findings)
 	}
 	s.addRecoveryLagFindings(&findings)
@@ -134,7 +135,7 @@ func describeClientImpact(status *adminapi.Status) string {
 	case status.Redundancy.WritableGroups == 0:
 		return "reads continue through the other sites, and PUTs get SlowDown"
 	}
-	return "reads and writes continue through the other sites"
+	return "reads and writes continue through the other sites" + formatOutageDays(status.Capacity)
 }
 
 func addNodeFindings(findings *findingList, node adminapi.Node, isSiteUnavailable bool) {

@@ -17,17 +17,32 @@ import (
 // every object and voter set survives one more failure. A node in maintenance may stop at any time, so
 // it counts as stopped.
 func (s *Snapshot) CheckStop(targets Targets) []string {
-	var change clusterpb.MapUpdate
+	after := s.withStopped(targets)
+	reasons := after.listAvailabilityRisks(targets)
+	for _, short := range after.listShortSets() {
+		reasons = append(reasons, formatVoterShortage(short.name, after.countLiveVoters(short.replicaSet)))
+	}
+	reasons = sortUnique(reasons)
 	var maintenanceNames []string
 	for _, node := range s.listSortedNodes() {
-		isTarget := targets.Nodes[node.Id] != nil
-		if isTarget || s.isLivenessUnproved(node) || s.isInMaintenance(node) {
+		if targets.Nodes[node.Id] == nil && !node.Down && s.isInMaintenance(node) {
+			maintenanceNames = append(maintenanceNames, node.Name)
+		}
+	}
+	if len(reasons) > 0 && len(maintenanceNames) > 0 {
+		reasons = append(reasons, "nodes in maintenance count as stopped: "+strings.Join(maintenanceNames, ", "))
+	}
+	return reasons
+}
+
+// withStopped returns s without the targets, and without the hardware that may stop or have stopped.
+func (s *Snapshot) withStopped(targets Targets) *Snapshot {
+	var change clusterpb.MapUpdate
+	for _, node := range s.Nodes {
+		if targets.Nodes[node.Id] != nil || s.isLivenessUnproved(node) || s.isInMaintenance(node) {
 			stopped := node.CloneVT()
 			stopped.Down = true
 			change.Nodes = append(change.Nodes, stopped)
-		}
-		if !isTarget && !node.Down && s.isInMaintenance(node) {
-			maintenanceNames = append(maintenanceNames, node.Name)
 		}
 	}
 	for _, drive := range s.listStoppedDrives(targets) {
@@ -35,12 +50,7 @@ func (s *Snapshot) CheckStop(targets Targets) []string {
 		stopped.State = clusterpb.Drive_FAILED
 		change.Drives = append(change.Drives, stopped)
 	}
-	after := s.withChange(&change)
-	reasons := sortUnique(append(after.listAvailabilityRisks(), after.listAssignedVoterRisks(targets)...))
-	if len(reasons) > 0 && len(maintenanceNames) > 0 {
-		reasons = append(reasons, "nodes in maintenance count as stopped: "+strings.Join(maintenanceNames, ", "))
-	}
-	return reasons
+	return s.withChange(&change)
 }
 
 // listStoppedDrives returns the drives that targets names, those that share a device with one, and
@@ -75,20 +85,65 @@ func (s *Snapshot) withoutSlowDrives() *Snapshot {
 	return s.withChange(&change)
 }
 
-func (s *Snapshot) listAvailabilityRisks() []string {
+// findUnwrittenSlots returns the slots of group whose nodes have been down since before each of its open extents was
+// allocated. A writer's map is at least as new as its extent, and it sends nothing to a node that is down in that map.
+func (s *Snapshot) findUnwrittenSlots(group *clusterpb.Group) erasure.SlotSet {
+	return s.findSlotsDownSince(group, s.openEpochs[group.Id].GetOldest())
+}
+
+func (s *Snapshot) findSlotsDownSince(group *clusterpb.Group, epoch uint64) erasure.SlotSet {
+	return cluster.SelectSlots(group, func(driveID uint64) bool {
+		downEpoch := s.Nodes[s.Drives[driveID].NodeId].DownEpoch
+		return downEpoch != 0 && downEpoch <= epoch
+	})
+}
+
+// computeProvedGroupMargin returns the lowest margin that the objects of group are known to have.
+func (s *Snapshot) computeProvedGroupMargin(group *clusterpb.Group) int {
+	layout := NewGroupLayout(s.Map, group)
+	margin, proved, unwritten := layout.computeGroupMargin(nil), s.findProvedSlots(group), s.findUnwrittenSlots(group)
+	for _, class := range s.summaries[group.Id].GetClasses() {
+		// A provisional seal includes every stripe that may have been acknowledged.
+		isProvedEmpty := class.HasProvisionalSeal && class.BlockCount == 0
+		if !isProvedEmpty && !s.isBeyondRecovery(group, class) {
+			margin = min(margin, layout.computeProvedMargin(class, proved, unwritten))
+		}
+	}
+	return margin
+}
+
+// namedSet is a serving replica set with its name in refusals, and the nodes that the map assigns to it.
+type namedSet struct {
+	replicaSet
+	name            string
+	assignedNodeIDs []uint32
+}
+
+// listShortSets returns the sets that would not survive one more failure.
+func (s *Snapshot) listShortSets() (sets []namedSet) {
+	for _, surveyed := range s.listTiers() {
+		for _, set := range surveyed.listServingSets() {
+			if s.countLiveVoters(set) > quorumSize {
+				continue
+			}
+			short := namedSet{set, surveyed.formatSet(set), s.Header.ControlNodes}
+			if surveyed.Survey == &s.IndexSurvey {
+				short.assignedNodeIDs = s.Cells[set.cellID].GetNodeIds()
+			}
+			sets = append(sets, short)
+		}
+	}
+	return sets
+}
+
+// listAvailabilityRisks returns all reasons of CheckStop, except those of listShortSets.
+func (s *Snapshot) listAvailabilityRisks(targets Targets) []string {
 	var reasons []string
 	margin := erasure.MaxWidth
 	hasWritableGroup, responsive := false, s.withoutSlowDrives()
 	for _, group := range s.Groups {
 		hasWritableGroup = hasWritableGroup || schedule.IsGroupWritable(responsive.Map, group)
-		layout := NewGroupLayout(s.Map, group)
-		margin = min(margin, layout.computeGroupMargin(nil))
-		proved := s.findProvedSlots(group)
-		for _, class := range s.summaries[group.Id].GetClasses() {
-			if !s.isBeyondRecovery(group, class) {
-				margin = min(margin, layout.computeProvedMargin(class, proved))
-			}
-		}
+		margin = min(margin, s.computeProvedGroupMargin(group))
 	}
 	if margin < 1 {
 		reasons = append(reasons, fmt.Sprintf("the weakest object could have a margin of %d drives, expected at least 1", margin))
@@ -100,16 +155,11 @@ func (s *Snapshot) listAvailabilityRisks() []string {
 		if len(surveyed.FindUnservedSpans()) > 0 {
 			reasons = append(reasons, fmt.Sprintf("some %s keys have no serving leader, so their voters are unknown", surveyed.name))
 		}
-		for _, set := range surveyed.listServingSets() {
-			if liveCount := s.countLiveVoters(set); liveCount <= quorumSize {
-				reasons = append(reasons, formatVoterShortage(surveyed.formatSet(set), liveCount))
-			}
-		}
 	}
 	if !slices.ContainsFunc(s.listSortedNodes(), isLiveGateway) {
 		reasons = append(reasons, "no gateway would run")
 	}
-	return slices.Concat(reasons, s.listIndexSpaceRisks(), s.listFailedLinks())
+	return slices.Concat(reasons, s.listIndexSpaceRisks(), s.listFailedLinks(), s.listAssignedVoterRisks(targets))
 }
 
 // listIndexSpaceRisks names the cells whose ranges would refuse PUTs.
@@ -135,12 +185,20 @@ func (s *Snapshot) listAssignedVoterRisks(targets Targets) []string {
 	}
 	var reasons []string
 	for name, nodeIDs := range nodeIDsByName {
-		liveCount := len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !cluster.IsInService(s.Nodes[nodeID]) }))
-		if liveCount <= quorumSize && slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return targets.Nodes[nodeID] != nil }) {
-			reasons = append(reasons, formatVoterShortage(name, liveCount))
+		if s.needsTargets(nodeIDs, targets) {
+			reasons = append(reasons, formatVoterShortage(name, s.countNodesInService(nodeIDs)))
 		}
 	}
 	return reasons
+}
+
+// needsTargets reports whether voterIDs include a target, and would not survive one more failure.
+func (s *Snapshot) needsTargets(voterIDs []uint32, targets Targets) bool {
+	return s.countNodesInService(voterIDs) <= quorumSize && slices.ContainsFunc(voterIDs, targets.containsNode)
+}
+
+func (s *Snapshot) countNodesInService(nodeIDs []uint32) int {
+	return len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !cluster.IsInService(s.Nodes[nodeID]) }))
 }
 
 func formatVoterShortage(name string, liveCount int) string {
@@ -252,7 +310,7 @@ func (s *Snapshot) countGroupsLosingData(targets Targets) int {
 		layout := NewGroupLayout(s.Map, group)
 		remaining := s.findProvedSlots(group).Subtract(cluster.SelectSlots(group, isTarget))
 		if slices.ContainsFunc(s.summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return !findPossibleSlots(group, class, isTarget).IsEmpty() && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining) < 0
+			return !findPossibleSlots(group, class, isTarget).IsEmpty() && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining, erasure.SlotSet{}) < 0
 		}) {
 			groupCount++
 		}

@@ -119,8 +119,8 @@ func (l GroupLayout) withoutSite(site int) GroupLayout {
 
 // computeProvedMargin returns the margin that the extents of class are known to have in the available
 // slots. Former drives do not count. Control knows neither the geometry of an open extent nor the slots
-// that its writer skipped, so the worst stripe that the durability rule admits stands for it.
-func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available erasure.SlotSet) int {
+// that its writer skipped, so the worst stripe that the durability rule admits without the unwritten slots stands for it.
+func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available, unwritten erasure.SlotSet) int {
 	available = available.Subtract(class.MissingSlots())
 	if cluster.IsSealedData(class) {
 		return l.ComputeMargin(erasure.Geometry(class.Geometry), available)
@@ -128,7 +128,10 @@ func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available
 	margin := erasure.MaxWidth
 	if cluster.IsOpenForData(class) {
 		for _, geometry := range erasure.GroupGeometries(l.width) {
-			margin = min(margin, l.countToleratedFailures(computeWorstStripeMargin(geometry, available), available.Intersect(geometry.Slots())))
+			// A missing slot may have had another drive.
+			if geometry.IsDurable(geometry.Slots().Subtract(unwritten.Subtract(class.MissingSlots()))) {
+				margin = min(margin, l.countToleratedFailures(computeWorstStripeMargin(geometry, available), available.Intersect(geometry.Slots())))
+			}
 		}
 	}
 	return margin

@@ -47,11 +47,13 @@ type Snapshot struct {
 	Evidence
 	summaries  map[uint32]*clusterpb.GroupSummary
 	heartbeats map[uint32]*controlpb.HeartbeatRequest
+	openEpochs map[uint32]*controlpb.OpenEpochs
 }
 
 // NewSnapshot indexes evidence, which must not be modified afterwards.
 func NewSnapshot(evidence Evidence) *Snapshot {
 	s := &Snapshot{Evidence: evidence, summaries: map[uint32]*clusterpb.GroupSummary{}, heartbeats: map[uint32]*controlpb.HeartbeatRequest{}}
+	s.openEpochs = s.Status.GetOpenEpochs()
 	for _, summary := range s.Status.GetGroups() {
 		s.summaries[summary.GroupId] = summary
 	}

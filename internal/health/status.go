@@ -21,6 +21,7 @@ func (s *Snapshot) DescribeStatus() adminapi.Status {
 	}
 	status.Recovery = s.describeRecovery()
 	status.Capacity = s.describeCapacity(status.Sites)
+	status.Capacity.TwoSiteWriteBytes, status.Capacity.TwoSiteWriteDays = s.estimateTwoSiteWrites()
 	status.Findings, status.Health = s.listFindings(&status, nodes), adminapi.SeverityOK
 	if len(status.Findings) > 0 {
 		status.Health = status.Findings[0].Severity

@@ -20,6 +20,8 @@ func (t Targets) containsDrive(m *cluster.Map, driveID uint64) bool {
 	return t.Drives[driveID] != nil || t.Nodes[m.Drives[driveID].GetNodeId()] != nil
 }
 
+func (t Targets) containsNode(nodeID uint32) bool { return t.Nodes[nodeID] != nil }
+
 func (t Targets) containsMember(set replicaSet) bool {
 	return slices.ContainsFunc(set.members, func(member *replicationpb.MemberReport) bool { return t.Nodes[member.NodeId] != nil })
 }
@@ -58,4 +60,18 @@ func (t Targets) ListNames(m *cluster.Map) []string {
 	}
 	slices.Sort(names)
 	return names
+}
+
+func (t Targets) hasTargetInSite(m *cluster.Map, site uint32) bool {
+	for _, node := range t.Nodes {
+		if node.Site == site {
+			return true
+		}
+	}
+	for _, drive := range t.Drives {
+		if m.Nodes[drive.NodeId].Site == site {
+			return true
+		}
+	}
+	return false
 }

@@ -61,6 +61,9 @@ const FinalTimes = Release050
 // ExtentTombstones adds the files that record the deletion of an extent to which the recovery point may refer.
 const ExtentTombstones = Release050
 
+// DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.
+const DownEpochs = Release050
+
 // RelayedReports lets a node ask another one for the reports of a store that it cannot reach.
 const RelayedReports = Release050
 

@@ -49,6 +49,7 @@ var (
 
 	CheckStop      = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-stop", notAudited}
 	CheckRemove    = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-remove", notAudited}
+	PrepareStop    = Endpoint[TargetRequest, StopPreparation]{http.MethodPost, "prepare-stop", audited}
 	SetMaintenance = Endpoint[MaintenanceRequest, Change]{http.MethodPost, "maintenance", audited}
 	Drain          = Endpoint[DrainRequest, DrainResponse]{http.MethodPost, "drain", audited}
 	Activate       = Endpoint[ActivateRequest, Change]{http.MethodPost, "activate", audited}

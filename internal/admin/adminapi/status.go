@@ -156,6 +156,11 @@ type Capacity struct {
 	// The object bytes and the extents that await repacking, compaction or re-encoding, whether or not they are due.
 	RepackBacklogBytes   uint64 `json:"repack_backlog_bytes"`
 	RepackBacklogExtents uint64 `json:"repack_backlog_extents"`
+
+	// TwoSiteWriteBytes is what clients can still write without the absent site or, if there is none, without any one site.
+	TwoSiteWriteBytes uint64 `json:"two_site_write_bytes"`
+	// TwoSiteWriteDays is the time until then at the mean rate of the present outage. It is absent while that rate is unknown.
+	TwoSiteWriteDays *float64 `json:"two_site_write_days,omitempty"`
 }
 
 // Progress describes repair, or the slot moves of drains and rebalancing. Bytes are shard bytes.

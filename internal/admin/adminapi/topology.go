@@ -62,6 +62,13 @@ type Verdict struct {
 	Reasons []string `json:"reasons"`
 }
 
+// StopPreparation answers one step toward a safe stop of targets. Repeat the request while steps are pending.
+// If none is, and the stop is not safe, the request has changed nothing.
+type StopPreparation struct {
+	Verdict
+	PendingSteps []string `json:"pending_steps"`
+}
+
 // MaintenanceRequest defers the replacement of the targets' drives and voters. Zero seconds end it.
 // It is refused unless the targets are safe to stop.
 type MaintenanceRequest struct {

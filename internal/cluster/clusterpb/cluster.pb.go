@@ -1319,8 +1319,11 @@ type Node struct {
 	// Certificates that were issued before this time are withdrawn, except certificate_id. Zero before cluster version 5.
 	CertificateFloorMs int64 `protobuf:"varint,30,opt,name=certificate_floor_ms,json=certificateFloorMs,proto3" json:"certificate_floor_ms,omitempty"`
 	Partitioned        bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node has been down in every map since this epoch began, so no writer has sent it a stripe of an extent of
+	// this or a later epoch. Zero if it is up, or no epoch has begun since. It needs release.DownEpochs.
+	DownEpoch     uint64 `protobuf:"varint,58,opt,name=down_epoch,json=downEpoch,proto3" json:"down_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1491,6 +1494,13 @@ func (x *Node) GetPartitioned() bool {
 		return x.Partitioned
 	}
 	return false
+}
+
+func (x *Node) GetDownEpoch() uint64 {
+	if x != nil {
+		return x.DownEpoch
+	}
+	return 0
 }
 
 // Binary is a node's release, and the cluster versions at which it can run.
@@ -3983,7 +3993,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\x87\x06\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xa6\x06\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -4006,7 +4016,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0ecertificate_id\x18\x11 \x01(\x06R\rcertificateId\x12:\n" +
 	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\x120\n" +
 	"\x14certificate_floor_ms\x18\x1e \x01(\x03R\x12certificateFloorMs\x12 \n" +
-	"\vpartitioned\x189 \x01(\bR\vpartitioned\".\n" +
+	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12\x1d\n" +
+	"\n" +
+	"down_epoch\x18: \x01(\x04R\tdownEpoch\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -288,6 +288,7 @@ func (m *Node) CloneVT() *Node {
 	r.CertificateId = m.CertificateId
 	r.CertificateFloorMs = m.CertificateFloorMs
 	r.Partitioned = m.Partitioned
+	r.DownEpoch = m.DownEpoch
 	if rhs := m.WithdrawnCertificateIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1513,6 +1514,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Partitioned != that.Partitioned {
+		return false
+	}
+	if this.DownEpoch != that.DownEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3446,6 +3450,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DownEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Partitioned {
 		i--
@@ -6122,6 +6133,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Partitioned {
 		n += 3
+	}
+	if m.DownEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9623,6 +9637,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partitioned = bool(v != 0)
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownEpoch", wireType)
+			}
+			m.DownEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

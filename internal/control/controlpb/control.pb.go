@@ -1832,14 +1832,15 @@ type Status struct {
 	Groups       []*clusterpb.GroupSummary `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Nodes        []*NodeStatus             `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Shard blocks per second over about the last minute of this leader's term.
-	RepairRate           float64          `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
-	CopyRate             float64          `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
-	ScrubRate            float64          `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
-	OldestScrubMs        int64            `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
-	AbandonedExtentCount uint32           `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
-	ClusterTimeMs        int64            `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`    // Zero if unknown.
-	WallTimeMs           int64            `protobuf:"varint,31,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`             // What a reset would make the cluster time; zero if the wall clocks of no two sites agree.
-	PartialProgress      *PartialProgress `protobuf:"bytes,30,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"` // The sum of the live nodes.
+	RepairRate           float64                `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	CopyRate             float64                `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	ScrubRate            float64                `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
+	OldestScrubMs        int64                  `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
+	AbandonedExtentCount uint32                 `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
+	ClusterTimeMs        int64                  `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`                                                                // Zero if unknown.
+	WallTimeMs           int64                  `protobuf:"varint,31,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                                                                         // What a reset would make the cluster time; zero if the wall clocks of no two sites agree.
+	PartialProgress      *PartialProgress       `protobuf:"bytes,30,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`                                                             // The sum of the live nodes.
+	OpenEpochs           map[uint32]*OpenEpochs `protobuf:"bytes,58,rep,name=open_epochs,json=openEpochs,proto3" json:"open_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By group. It needs release.DownEpochs.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1965,6 +1966,66 @@ func (x *Status) GetPartialProgress() *PartialProgress {
 	return nil
 }
 
+func (x *Status) GetOpenEpochs() map[uint32]*OpenEpochs {
+	if x != nil {
+		return x.OpenEpochs
+	}
+	return nil
+}
+
+// OpenEpochs has the lowest epochs of a group's open extents, apart from spares and those with a provisional seal.
+type OpenEpochs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        uint64                 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	OldestInUse   uint64                 `protobuf:"varint,2,opt,name=oldest_in_use,json=oldestInUse,proto3" json:"oldest_in_use,omitempty"` // Of those that are not abandoned; zero if there is none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenEpochs) Reset() {
+	*x = OpenEpochs{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenEpochs) ProtoMessage() {}
+
+func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenEpochs.ProtoReflect.Descriptor instead.
+func (*OpenEpochs) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OpenEpochs) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *OpenEpochs) GetOldestInUse() uint64 {
+	if x != nil {
+		return x.OldestInUse
+	}
+	return 0
+}
+
 // The shard blocks that running tasks have completed, which no group summary counts yet.
 type PartialProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1976,7 +2037,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2049,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2062,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -2030,7 +2091,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2103,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2116,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2264,7 +2325,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xb4\x04\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdc\x05\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -2283,7 +2344,16 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\x12 \n" +
 	"\fwall_time_ms\x18\x1f \x01(\x03R\n" +
 	"wallTimeMs\x12L\n" +
-	"\x10partial_progress\x18\x1e \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\"_\n" +
+	"\x10partial_progress\x18\x1e \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12I\n" +
+	"\vopen_epochs\x18: \x03(\v2(.tristore.control.Status.OpenEpochsEntryR\n" +
+	"openEpochs\x1a[\n" +
+	"\x0fOpenEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tristore.control.OpenEpochsR\x05value:\x028\x01\"H\n" +
+	"\n" +
+	"OpenEpochs\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\x04R\x06oldest\x12\"\n" +
+	"\roldest_in_use\x18\x02 \x01(\x04R\voldestInUse\"_\n" +
 	"\x0fPartialProgress\x12'\n" +
 	"\x0frepaired_blocks\x18\x01 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x02 \x01(\x04R\fcopiedBlocks\"\xae\x01\n" +
@@ -2312,7 +2382,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
@@ -2337,47 +2407,51 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*ExtentsResponse)(nil),         // 20: tristore.control.ExtentsResponse
 	(*StatusRequest)(nil),           // 21: tristore.control.StatusRequest
 	(*Status)(nil),                  // 22: tristore.control.Status
-	(*PartialProgress)(nil),         // 23: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 24: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 25: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 26: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 27: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 28: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 29: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 30: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 31: tristore.cluster.GroupSummary
+	(*OpenEpochs)(nil),              // 23: tristore.control.OpenEpochs
+	(*PartialProgress)(nil),         // 24: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 25: tristore.control.NodeStatus
+	nil,                             // 26: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),     // 27: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 28: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 29: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 30: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 31: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 32: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 33: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	25, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	27, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	7,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	26, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	26, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	28, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	28, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	9,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	8,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
 	4,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
 	3,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
-	27, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	29, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	10, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	26, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	28, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	13, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	28, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	29, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	30, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	31, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	30, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	23, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	32, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	24, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
 	15, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
 	13, // 19: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	26, // 20: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	31, // 21: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	24, // 22: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	23, // 23: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	16, // 24: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 20: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	33, // 21: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	25, // 22: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	24, // 23: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	26, // 24: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	16, // 25: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	23, // 26: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2404,7 +2478,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

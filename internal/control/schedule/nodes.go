@@ -37,13 +37,27 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 			next.Down, next.DownSinceMs = true, o.NowMs
 		case next.Down && o.getCurrentHeartbeat(nodeID) != nil:
 			next = next.CloneVT()
-			next.Down, next.DownSinceMs = false, 0
+			next.Down, next.DownSinceMs, next.DownEpoch = false, 0, 0
 		}
 		if !next.EqualVT(current) {
 			changed = append(changed, next)
 		}
 	}
 	return changed
+}
+
+// RecordDownEpoch extends changedNodes, which must be committed together with the start of epoch, by the nodes that have
+// gone down since the last one.
+func RecordDownEpoch(m *cluster.Map, changedNodes []*clusterpb.Node, epoch uint64) []*clusterpb.Node {
+	for _, node := range m.Nodes {
+		if node.Down && node.DownEpoch == 0 && m.Supports(release.DownEpochs) &&
+			!slices.ContainsFunc(changedNodes, func(changed *clusterpb.Node) bool { return changed.Id == node.Id }) {
+			next := node.CloneVT()
+			next.DownEpoch = epoch
+			changedNodes = append(changedNodes, next)
+		}
+	}
+	return changedNodes
 }
 
 // MergeConfiguration returns configured with the fields that control maintains taken from current,
@@ -53,6 +67,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.ModifiedVersion = current.GetModifiedVersion()
 	merged.State = current.GetState()
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
+	merged.DownEpoch = current.GetDownEpoch()
 	merged.Partitioned = current.GetPartitioned()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()

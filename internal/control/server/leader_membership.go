@@ -42,6 +42,9 @@ func (l *leader) runMembership(ctx context.Context) {
 		change := &clusterpb.MapUpdate{
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
+		if header.Epoch != current.Epoch {
+			change.Nodes = schedule.RecordDownEpoch(observation.Map, change.Nodes, header.Epoch)
+		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
 		if len(observation.Map.Groups) > 0 && !observation.Map.Supports(release.ChainedLog) && release.Version(header.ClusterVersion) >= release.ChainedLog {
 			header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))

@@ -1,17 +1,20 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -67,13 +70,33 @@ func (w *progressWindow) computeRates() (repair, copy, scrub float64) {
 		computeRate(func(sample progressSample) uint64 { return sample.scrubbed })
 }
 
+func recordOpenEpoch(status *controlpb.Status, row *clusterpb.Extent, isAbandoned bool) {
+	if status.OpenEpochs == nil {
+		status.OpenEpochs = map[uint32]*controlpb.OpenEpochs{}
+	}
+	groupID := cluster.ExtentGroupID(row.Id)
+	epochs := cmp.Or(status.OpenEpochs[groupID], &controlpb.OpenEpochs{Oldest: row.Epoch})
+	epochs.Oldest = min(epochs.Oldest, row.Epoch)
+	if !isAbandoned {
+		epochs.OldestInUse = min(cmp.Or(epochs.OldestInUse, row.Epoch), row.Epoch)
+	}
+	status.OpenEpochs[groupID] = epochs
+}
+
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*controlpb.Status, error) {
 	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID(), ClusterTimeMs: time.Duration(l.timeSource.ReadNs()).Milliseconds()}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
 		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
 			return err
 		}
-		return lister.VisitAbandonedExtents(func(*clusterpb.Extent) { status.AbandonedExtentCount++ })
+		return lister.VisitOpenExtents(func(row *clusterpb.Extent, isAbandoned bool) {
+			if isAbandoned {
+				status.AbandonedExtentCount++
+			}
+			if lister.Map.Supports(release.DownEpochs) && !row.IsSpare && !row.HasProvisionalSeal {
+				recordOpenEpoch(status, row, isAbandoned)
+			}
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -209,6 +209,11 @@ func (l Lister) isAbandoned(row *clusterpb.Extent) bool {
 		row.Epoch <= l.Map.Header.CollectableEpoch || l.IsWriterDead(row.WriterId)
 }
 
+// VisitOpenExtents visits those of all groups with one scan.
+func (l Lister) VisitOpenExtents(visit func(row *clusterpb.Extent, isAbandoned bool)) error {
+	return l.visitOpenExtents(func(*clusterpb.Extent) bool { return true }, func(row *clusterpb.Extent) { visit(row, l.isAbandoned(row)) })
+}
+
 // VisitAbandonedExtents visits those of all groups with one scan.
 func (l Lister) VisitAbandonedExtents(visit func(*clusterpb.Extent)) error {
 	return l.visitOpenExtents(l.isAbandoned, visit)

@@ -1,0 +1,48 @@
+# Working without a site
+
+## Problem
+
+Compressed outages of 30 days on 0.4.0 lost nothing, but stopped the work of operators. All 24 ranges of a hot prefix stayed in one of two cells.
+Twelve added drives got no slot. Deleted objects stayed beyond twice `erasure_period`. `safe-to-stop` refused 28 of 28 machines at a margin of 5.
+Each of these tested for "all members are up".
+
+## Moves
+
+`cluster.Outage` names the one absent site, and every such test now exempts that site. A site whose nodes were all removed counts as absent too:
+after `site-lost` it is no longer dark, and an earlier version of this change, which looked at each cell's own nodes, had no rule for slots.
+
+A range that moves keeps its three absent voters, because a learner needs a live store, so each configuration is 3/3/3. The replication code needed no change.
+Slots balance inside the live sites, but not while a slot is rebuilt or a rebuild is blocked. The first version started such moves beside a blocked rebuild,
+which an existing test caught. A rebuild into the absent site no longer counts as urgent: it would have paused moves for the whole outage.
+
+## Rewrites
+
+| Option for the output | Verdict |
+| --- | --- |
+| The writers' two-site code, for every input | An 84+60 extent would fall from 12 tolerated drive losses to 5, and would not fit. Rejected. |
+| A three-site code without the absent shards | It is below the durability rule until the site returns. Rejected. |
+| The writers' preferred two-site code, for two-site inputs | A Reed-Solomon 9+15 input survives a site and 3 drives, and a mirrored 10+14 output a site and 2. Rejected. |
+| The input's own code, if that lacks the absent site | Chosen. It needs no comparison of codes. |
+
+A second defect was hidden behind the first. A two-site extent has the reason REENCODE, and the collector did not measure an extent that awaited a rewrite.
+Its erasure therefore relied on hints, which can be lost, and was reported as overdue even without garbage. It is now measured when its erasure is due.
+
+## Guards
+
+An open extent counted as the weakest stripe of any code. With a site down that is a three-site stripe with a margin of 1, so no stop was safe.
+Sealing does not help by itself, because writers open new extents at once. The guard needs a proof that those cannot have used the absent site.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the allocation time with `down_since_ms` | Safety would depend on a clock. Rejected. |
+| Ask the gateways for their geometries | It has no answer for a gateway that is dead or cut off. Rejected. |
+| Let the control leader remember since when a node is down | Each election would make every stop unsafe again, and handing over the leader's vote causes one. Rejected. |
+| Record in the map the first epoch that began with the node down | Chosen. |
+
+A writer's map is at least as new as its extent, and it sends nothing to a node that is down in that map. An extent of that epoch or a later one thus has
+no code that needs the site. Older extents end within `extent_max_age`, or `maintenance` fences their groups, a quarter at a time. The empty extents of the absent site's
+gateways have provisional seals, which include every stripe that may have been acknowledged, so the stop guard ignores them. The removal guards do not.
+
+Votes need no new state. `maintenance` assigns the target's position to a spare, as a drain would, and the ordinary guard approves once no leader lists the target.
+A node that is still a member is no spare, or two concurrent requests would hand a vote back and forth. `safe-to-stop` still refuses a voter: it changes nothing, and five voters would remain.
+A configuration of 4/4/3 would avoid the copy, but changes the election rules, and was not built.
