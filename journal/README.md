@@ -401,7 +401,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [When a spare replaces an absent voter](voter-return-delay.md)
 - [Working without a site](working-without-a-site.md)
 - [The cost of a wake-up](wake-ups.md)
-- [GOMAXPROCS follows the load](processor-count.md)
+- [GOMAXPROCS follows the load](adaptive-gomaxprocs.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
 - [Where the time goes at full size](where-the-time-goes.md)

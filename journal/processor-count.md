@@ -1,43 +1,55 @@
-# GOMAXPROCS follows the load
+# Processor count, TLS and other CPU costs of a PUT
 
 ## Problem
 
-A PUT of the main job cost 178 system calls and 69 context switches on a development cluster of 42 processes at 600 PUT/s. Of the calls, 98 were
-`futex`, `epoll_pwait` and `nanosleep`. The Go scheduler and its monitor thread had 23% of the profile, and no single hand-off had more than 1%:
-they were spread over appends, reads, Raft's event loop, the apply workers, Pebble's log writer and every RPC handler.
-
-The cause is one rule of the runtime. A goroutine that becomes runnable wakes another thread if any processor is idle. In a node the
-goroutine that did so nearly always waits next, so the woken thread finds nothing, or takes the work to a core with cold caches.
+At 2,500 PUT/s of the main job on twelve development nodes, about 40% of the servers' samples were context
+switches, wake-ups and `sysmon`. While a Go processor is idle, the runtime wakes a thread for almost every
+goroutine that becomes runnable. `tristore dev` gives each node four processors. Two were cheaper, but a client
+that uses one endpoint needs more than two.
 
 ## Options
 
-| Option | Result |
-| --- | --- |
-| Remove each hand-off | [Tried before](wake-ups.md#hand-offs-not-kept) for appends: 5% of storage. It needs a submission that never blocks, and leaves the index as it is. |
-| `GOMAXPROCS=1` | 68 to 36 switches per PUT and 19% less CPU in one pair, but GET p99 rose from 89 to 215 ms. A gateway needs more than one core, and [starved nodes failed](fixed-cost.md#fewer-wake-ups). |
-| **A count that follows the load** | Adopted. A node that uses less than 0.3 cores has one processor, and hands no request to another thread. |
+Six alternating runs on an idle 32-core AMD EPYC virtual machine, at commit `1d55a2d`'s policy. Cells are the
+median and range. The photo mix has 2,048 connections and is limited by the disk. The main job is 3,000 PUT/s
+with 20 ms between sites, and its CPU time is per operation.
 
-The count is the used processor time divided by a target utilization. Three clusters ran side by side, each on 8 of 32 AMD EPYC processors, with
-three gateways, 18+18, drives in memory and 20 ms between sites. The host withheld processors in some runs. Figures are per PUT.
+| Variant | Photo mix, CPU µs | Main job, CPU µs | PUT/s of 4 KiB | One endpoint, PUT p99 in ms |
+| --- | --- | --- | --- | --- |
+| **Four processors** | 1,624 (1,520–1,863) | 1,930 (1,783–2,070) | 87,400 (64,200–97,700) | 169 (157–219) |
+| Two processors | 1,443 (1,274–1,593) | 1,829 (1,676–1,981) | | |
+| Scaled with CPU usage | 1,490 (1,309–1,638) | 1,800 (1,568–2,033) | 73,300 (61,900–81,000) | 282 (247–331) |
+| Scaled, and profile-guided optimization | 1,457 (1,367–1,629) | 1,729 (1,666–1,799) | 76,700 (59,200–80,400) | |
+| Scaled, and no TLS between nodes | 1,313 (1,188–1,410) | 1,507 (1,473–1,803) | | |
+| Scaled, and a timer slack of 600 µs | 1,294 (1,233–1,532) | 1,533 (1,477–1,783) | | |
 
-| | Fixed at 4 | Target 0.3 | Target 0.55 |
-| --- | --- | --- | --- |
-| 1,200 PUT/s: µs | 3,992; 3,743; 4,286 | 3,666; 3,314; 4,039 | 3,556; 3,251; 3,820 |
-| Context switches | 55; 56; 44 | 40; 40; 31 | 37; 37; 27 |
-| PUT p99, ms | 182; 178; 207 | 174; 178; 207 | 182; 182; 223 |
-| GET p99, ms | 69; 69; 79 | 71; 73; 85 | 67; 67; 99 |
-| 2,400 PUT/s, the only run that was not overloaded: µs | 2,796 | 2,602 | 2,566 |
-| PUT p99; GET p99, ms | 207; 105 | 195; 101 | 260; 158 |
+**Scaling `GOMAXPROCS`** (commit `1d55a2d`) samples the process's CPU time every 100 ms. Its first version followed
+the highest of ten samples. Single bursts then kept the count high, and two of three saturated runs used 23% more
+CPU than with four processors. The second version follows an average. It saves 8%, but a saturated process runs
+below the count that it could use: small PUTs lose 16% of their rate, and the p99 through one endpoint rises by
+two thirds. It was removed.
 
-In the overloaded runs the three had no consistent order in refusals or latency. The target is 0.3, because 0.55 lengthened the tail near the limit.
+**Profile-guided optimization** gained nothing outside the ranges, because the time is in assembly and in the
+kernel. It would make every clean build recompile the standard library.
 
-## Processor time is not enough
+**No TLS** is the upper bound of what encrypting each object once at the gateway could gain: 12 to 16%, less the
+one pass of AES-GCM that would remain. That design needs a key whose loss destroys all data, and leaves the shards'
+integrity on the network to checksums that anyone can recompute. It was not built. The kernel's TLS, which uses
+512-bit AES instructions, was not available on these machines.
 
-That first version would have capped an index node on a slow disk. A blocking read holds its processor until the monitor takes it away, after 200 to 400 µs,
-and uses no processor time meanwhile. With one processor such reads are serial, and the process looks idle. The selector therefore also reads the runtime's scheduling
-latencies, whose sum is the mean length of the run queue. A long queue gives the process all processors. The same signal covers a machine that does not run the threads.
+**A larger timer slack** saves 13 to 15%. It applies only to `tristore dev`, so it would improve the benchmark and no
+real cluster, and 1 ms had already slowed serial PUTs ([single-machine-roofline.md](single-machine-roofline.md)).
+It stays at 200 µs.
 
-Such a process then looks idle again, and would saturate once a second. So the wait before a decrease doubles each time one is undone, up to 64 s.
+## The disk, again
 
-The runtime measures one wait in eight. One preempted thread made a single sample look saturated, so two consecutive samples are needed.
-The connection storm of a starting cluster still raises most nodes for a few seconds, which a short benchmark includes.
+I suspected that each synced append wrote an inode and an extent block, and that larger preallocations would save
+one. A trace of block requests showed one metadata write per append with 8 MiB of preallocation, more with 256 MiB,
+and one with `O_DSYNC`. Three alternating runs of 36 appenders with units of 300 KiB gave 1,166 to 1,245 MB/s,
+1,168 to 1,442 and 1,173 to 1,362, on a busy machine. Nothing was changed.
+
+In the six runs above, 36 plain appenders with units of 700 KiB wrote 3,844, 2,204, 2,375, 2,040, 2,172 and 1,898 MB/s.
+The cluster reached 8,626, 6,639, 5,524, 5,736, 5,749 and 4,864 PUT/s directly afterwards, which at 2.03 bytes per
+byte is 73, 98, 76, 91, 86 and 83% of that. The disk's speed varies by a factor of two on one machine, and the photo
+rate follows it.
+
+`klauspost/crc32` 1.3.0 has an AVX-512 kernel for CRC32C, but its source disables it.

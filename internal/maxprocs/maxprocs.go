@@ -3,7 +3,7 @@
 // Whenever a goroutine becomes runnable and a processor is idle, the runtime wakes a thread for it. That
 // costs more than most of a node's tasks, and the goroutine that made it runnable is usually about to wait. A process
 // without idle processors instead runs its goroutines one after another on the thread that is awake.
-// journal/processor-count.md has the measurements.
+// journal/adaptive-gomaxprocs.md has the measurements.
 package maxprocs
 
 import (
