@@ -99,3 +99,13 @@ One client that uploads videos of 48 MB over loopback without a pause, to such a
 | The node's ms per video | 250; 243; 234 | 217; 209; 210 |
 | p99 of a request that needs no other node, ms | 11.9; 12.9; 9.6 | 7.4; 7.2; 7.4 |
 | Its p99.9 | 28; 31; 27 | 20; 18; 19 |
+
+## Eight lanes with AVX-512
+
+A batch of the main job fills fewer than three lanes on average, so its time is the latency of one step. AVX-512 has one instruction for the rotation and one for each
+round's function, also on 256-bit registers. That shortens a step from five or six dependent instructions to four. Three alternating runs on a busy Xeon, in MB/s:
+
+| Records of 160 KB | 2 | 8 |
+| --- | --- | --- |
+| AVX2 | 674; 642; 633 | 2,649; 2,551; 2,730 |
+| AVX-512 on 256 bits | 921; 988; 974 | 3,441; 3,669; 3,563 |

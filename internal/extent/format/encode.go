@@ -9,6 +9,13 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 )
 
+// A band is the part of all units that stays in the L2 cache from its parity to its trailers. Below
+// minBandBlockCount, the calls of the kernels cost more than the cache saves (journal/gateway-cpu.md).
+const (
+	bandSize          = 896 << 10
+	minBandBlockCount = 4
+)
+
 // ComputePayloadShare returns the bytes that record adds to a stripe's payload.
 func ComputePayloadShare(record Record) int {
 	return computeEntrySize(record.Owner) + computeStoredSize(len(record.Data.Bytes))
@@ -39,7 +46,7 @@ func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, record
 }
 
 // EncodeStripe returns the disk bytes of a planned stripe: one buffer for each slot of the geometry.
-// It copies each record byte once, and passes over each unit byte once for parity and once for checksums.
+// It copies each record byte once, and loads each unit byte once more for both parity and checksums.
 func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []RecordEntry, records []Record) []*buffer.Buffer {
 	width := header.Geometry.Width()
 	units, shards, windows := make([]*buffer.Buffer, width), make([][]byte, width), make([]BlockWindow, width)
@@ -61,14 +68,13 @@ func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []RecordE
 	}
 	cursor.clearRemainder()
 
-	// Columns are independent, so the undefined header and trailer bytes affect only each other.
-	if err := encoder.Encode(shards); err != nil {
-		panic(fmt.Sprintf("extent: encode stripe at block %d of extent %#x: %v", header.StripeBlock, header.ExtentID, err))
+	band, bandBlockCount := make([][]byte, width), uint32(max(bandSize/drive.BlockSize/width, minBandBlockCount))
+	for start, end := header.StripeBlock, header.Layout().Blocks.End; start < end; start += min(bandBlockCount, end-start) {
+		encodeBand(encoder, header, windows, BlockRange{start, start + min(bandBlockCount, end-start)}, band)
 	}
 
 	header.UnitChecksums = make([]uint32, width)
 	for slot := range header.Geometry.Slots().All() {
-		drive.WriteTrailers(shards[slot][drive.BlockSize:], header.ExtentID, slot, header.StripeBlock+1)
 		header.UnitChecksums[slot] = ComputeUnitChecksum(header.Geometry, shards[slot])
 	}
 	encodedHeader := header.Encode()
@@ -77,4 +83,18 @@ func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []RecordE
 		drive.WriteTrailers(shards[slot][:drive.BlockSize], header.ExtentID, slot, header.StripeBlock)
 	}
 	return units
+}
+
+// encodeBand computes the parity and the trailers of the same blocks of all units. band is scratch space.
+func encodeBand(encoder *erasure.Encoder, header UnitHeader, windows []BlockWindow, blocks BlockRange, band [][]byte) {
+	for slot := range header.Geometry.Slots().All() {
+		band[slot] = windows[slot].Slice(blocks)
+	}
+	// Columns are independent, so the undefined header and trailer bytes affect only each other.
+	if err := encoder.Encode(band); err != nil {
+		panic(fmt.Sprintf("extent: encode stripe at block %d of extent %#x: %v", header.StripeBlock, header.ExtentID, err))
+	}
+	for slot := range header.Geometry.Slots().All() {
+		drive.WriteTrailers(band[slot], header.ExtentID, slot, blocks.Start)
+	}
 }
