@@ -39,6 +39,7 @@ A start of all nodes with clocks that are ahead moves that time, and so does a j
 | The end as two times: the date, and the elapsed time at that date | Chosen. Both must have passed, and an extension keeps the later of each. |
 
 The range computes a default retention, so every new version carries the gateway's clock offset. It is zero, and then absent, in a cluster without steps.
+It was first one of the mutation's arguments, which an ordinary PUT lacks: after any step, each of nine replicas would have allocated them for every PUT.
 The map and the time reach a gateway separately. With a map from after a step forward and a time from before it, the plain offset would put the end in the past.
 The offset is therefore capped at the gateway's time minus the recorded elapsed time.
 
@@ -56,6 +57,7 @@ If control does not answer, the gateway cannot tell a running retention from one
 An expiry uses only the record. It carries the end of the retention that its scan saw pass, so an extension after the scan always wins.
 
 What remains: the cluster treats clocks within a minute as equal, so a step below that, of most clocks or of the control leader's monotonic clock, counts as elapsed time.
+So do the first two minutes between the last record and the start of a new control leader.
 In the other direction, no node can tell an outage of control from a step, so an outage of over two minutes extends every running retention.
 If the cluster time is ahead when a client sets a date, and is never reset, the date is reached early; nothing contradicts that time.
 

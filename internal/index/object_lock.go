@@ -28,13 +28,11 @@ func (c *Client) SetLegalHold(ctx context.Context, key Key, epoch uint64, select
 // addLockArguments moves the lock of a new version into the arguments of mutation, from which the range derives that of the row.
 // Every version gets the clock offset, because only the range knows whether the bucket has a default retention.
 func (c *Client) addLockArguments(mutation *indexpb.Mutation, object *indexpb.Object) {
-	var offsetMs int64
 	if m := c.config.Source.Map(); m.Supports(release.ObjectLock) {
-		offsetMs = m.Header.ClockHistory.BoundOffsetMs(object.ModifiedMs)
+		mutation.ClockOffsetMs = m.Header.ClockHistory.BoundOffsetMs(object.ModifiedMs)
 	}
-	if object.Lock != nil || offsetMs != 0 {
+	if object.Lock != nil {
 		mutation.Arguments = cmp.Or(mutation.Arguments, new(indexpb.Arguments))
-		mutation.Arguments.Lock, mutation.Arguments.ClockOffsetMs = object.Lock, offsetMs
-		object.Lock = nil
+		mutation.Arguments.Lock, object.Lock = object.Lock, nil
 	}
 }

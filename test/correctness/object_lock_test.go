@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -17,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -222,6 +225,24 @@ func TestLocksSurviveRepackingAndMetadataRecovery(t *testing.T) {
 		for _, versionPath := range append(versionPaths, f.putVersion("later")) {
 			f.requireLocked(versionPath)
 		}
+	})
+}
+
+func TestUndeleteRestoresTheRetentionOfABypassedVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.enableObjectLock(1)
+		versionPath := f.putVersion("key", "X-Amz-Object-Lock-Mode", "GOVERNANCE", "X-Amz-Object-Lock-Retain-Until-Date", "2130-01-01T00:00:00Z")
+		time.Sleep(maxLostWrites)
+		request := recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: time.Now(), ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+		time.Sleep(2 * time.Second)
+		requireNoError(t, f.Node(0).Store.Delete(t.Context(), f.toVersionAddress(versionPath), object.Conditions{BypassesGovernance: true}))
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.Undelete(t.Context(), request, func(recovery.UndeletedObject) {})
+		requireNoError(t, err)
+		f.requireLocked(versionPath)
 	})
 }
 

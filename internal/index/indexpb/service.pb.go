@@ -491,6 +491,7 @@ type Mutation struct {
 	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
 	LeaderTimeMs          int64                  `protobuf:"varint,41,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`                            // Only the leader sets it, and only with has_final_time. It replaces an earlier modified_ms.
 	TimeEpoch             uint64                 `protobuf:"varint,42,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                                       // Of modified_ms and leader_time_ms; zero if a reset may have followed them. It needs cluster version 6.
+	ClockOffsetMs         int64                  `protobuf:"zigzag64,61,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`                       // At most modified_ms minus the elapsed time, for a default retention. It needs release.ObjectLock.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *Mutation) GetTimeEpoch() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
 type Arguments struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IfAbsent   bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
@@ -652,7 +660,6 @@ type Arguments struct {
 	Lock               *ObjectLock   `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                  // For a new version, SET_RETENTION and SET_LEGAL_HOLD.
 	ReachedTime        *ClockReading `protobuf:"bytes,62,opt,name=reached_time,json=reachedTime,proto3" json:"reached_time,omitempty"` // Retentions up to this instant have ended. Without it, none has.
 	BypassesGovernance bool          `protobuf:"varint,63,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
-	ClockOffsetMs      int64         `protobuf:"zigzag64,64,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"` // Of a new version: at most its cluster time minus the elapsed time. A default retention needs it.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -860,13 +867,6 @@ func (x *Arguments) GetBypassesGovernance() bool {
 		return x.BypassesGovernance
 	}
 	return false
-}
-
-func (x *Arguments) GetClockOffsetMs() int64 {
-	if x != nil {
-		return x.ClockOffsetMs
-	}
-	return 0
 }
 
 // VersionSelector is an S3 version ID.
@@ -2805,7 +2805,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xd8\a\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x80\b\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2822,7 +2822,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"modifiedMs\x12$\n" +
 	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\x12\x1d\n" +
 	"\n" +
-	"time_epoch\x18* \x01(\x04R\ttimeEpoch\"\xdf\x03\n" +
+	"time_epoch\x18* \x01(\x04R\ttimeEpoch\x12&\n" +
+	"\x0fclock_offset_ms\x18= \x01(\x12R\rclockOffsetMs\"\xdf\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2851,7 +2852,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10CONFIGURE_BUCKET\x100\x12\x10\n" +
 	"\fADVANCE_TIME\x101\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xbd\n" +
+	"\x04MOVE\x10'\"\x95\n" +
 	"\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
@@ -2885,8 +2886,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimit\x12.\n" +
 	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12?\n" +
 	"\freached_time\x18> \x01(\v2\x1c.tristore.index.ClockReadingR\vreachedTime\x12/\n" +
-	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernance\x12&\n" +
-	"\x0fclock_offset_ms\x18@ \x01(\x12R\rclockOffsetMsB\x15\n" +
+	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernanceB\x15\n" +
 	"\x13_expects_version_id\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +

@@ -39,6 +39,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.ModifiedMs = m.ModifiedMs
 	r.LeaderTimeMs = m.LeaderTimeMs
 	r.TimeEpoch = m.TimeEpoch
+	r.ClockOffsetMs = m.ClockOffsetMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -84,7 +85,6 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.Lock = m.Lock.CloneVT()
 	r.ReachedTime = m.ReachedTime.CloneVT()
 	r.BypassesGovernance = m.BypassesGovernance
-	r.ClockOffsetMs = m.ClockOffsetMs
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -899,6 +899,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.TimeEpoch != that.TimeEpoch {
 		return false
 	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1033,9 +1036,6 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		return false
 	}
 	if this.BypassesGovernance != that.BypassesGovernance {
-		return false
-	}
-	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	if this.UploadRowLimit != that.UploadRowLimit {
@@ -2153,6 +2153,13 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetMs)<<1)^uint64((m.ClockOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.TimeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
 		i--
@@ -2302,13 +2309,6 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
-	}
-	if m.ClockOffsetMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffsetMs)<<1)^uint64((m.ClockOffsetMs>>63))))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.BypassesGovernance {
 		i--
@@ -4492,6 +4492,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.TimeEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
 	}
+	if m.ClockOffsetMs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4597,9 +4600,6 @@ func (m *Arguments) SizeVT() (n int) {
 	}
 	if m.BypassesGovernance {
 		n += 3
-	}
-	if m.ClockOffsetMs != 0 {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockOffsetMs))
 	}
 	if m.UploadRowLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadRowLimit))
@@ -5679,6 +5679,27 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockOffsetMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6442,27 +6463,6 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BypassesGovernance = bool(v != 0)
-		case 64:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockOffsetMs = int64(v)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadRowLimit", wireType)

@@ -134,3 +134,30 @@ func TestRefusalThatIsDamagedInItsStoreIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestLockThatIsDamagedInItsLeaderStillProtectsItsVersion(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		ctx := f.t.Context()
+		client, _ := f.NewClient(nil)
+		f.requireSuccess(client.ConfigureBucket(ctx, &clusterpb.Bucket{
+			Id: damagedKey.BucketID, ConfigurationVersion: 1, Versioning: clusterpb.Versioning_VERSIONING_ENABLED, ObjectLock: new(clusterpb.ObjectLockConfiguration),
+		}))
+		object := makeObject(8)
+		_, err := client.Put(ctx, damagedKey, 1, object, index.Conditions{})
+		f.requireSuccess(err)
+		leader := f.Server(f.leaderID)
+		leader.InterceptMutations(damageOnce(f.t, func(request *indexpb.WriterBatch) { request.Mutations[0].Arguments.Lock.RetainUntil.Reset() }), keepMessage)
+		retention := &indexpb.ObjectLock{Mode: clusterpb.RetentionMode_RETENTION_COMPLIANCE, RetainUntil: &indexpb.ClockReading{TimeMs: 9000, ElapsedMs: 9000}}
+		f.requireSuccess(client.SetRetention(ctx, damagedKey, 1, nil, retention, index.Conditions{}))
+
+		requireRefusal := func() {
+			if _, _, err := client.DeleteVersion(ctx, damagedKey, 1, object.Selector(), index.Conditions{}); !errors.Is(err, index.ErrLocked) {
+				f.t.Errorf("the deletion has error %v, expected %v", err, index.ErrLocked)
+			}
+		}
+		leader.InterceptMutations(damageOnce(f.t, func(request *indexpb.WriterBatch) { request.Mutations[0].Arguments.ReachedTime = retention.RetainUntil }), keepMessage)
+		requireRefusal()
+		leader.InterceptMutations(keepMessage, damageOnce(f.t, func(response *indexpb.Response) { response.Results[0].Status = indexpb.Status_OK }))
+		requireRefusal()
+	})
+}
