@@ -59,6 +59,9 @@ type sendQueue struct {
 	byteCount  int
 	frameCount int
 	closeCause error
+	// firstUnscheduled and the later frames wait for space in the link's queue. The dueTime of the first is that of the next attempt.
+	firstUnscheduled *queuedFrame
+	lastDueTime      time.Time // Of the last scheduled frame.
 
 	socketOwner   socketOwner
 	lastWriteTime time.Time
@@ -116,7 +119,6 @@ func (q *sendQueue) addFrame(queued *queuedFrame) error {
 		queued.release()
 		return err
 	}
-	queued.dueTime = q.link.scheduleFrame(size)
 	if q.head == nil {
 		q.head = queued
 	} else {
@@ -125,8 +127,28 @@ func (q *sendQueue) addFrame(queued *queuedFrame) error {
 	q.tail = queued
 	q.byteCount += size
 	q.frameCount++
+	if !q.link.isImmediate() && q.firstUnscheduled == nil {
+		q.firstUnscheduled = queued
+		q.scheduleFramesLocked()
+	}
 	q.mutex.Unlock()
 	return nil
+}
+
+// scheduleFramesLocked passes frames to the link until its queue is full. A cancelled frame takes no bandwidth.
+func (q *sendQueue) scheduleFramesLocked() {
+	for ; q.firstUnscheduled != nil; q.firstUnscheduled = q.firstUnscheduled.next {
+		queued := q.firstUnscheduled
+		if queued.state != frameQueued {
+			queued.dueTime = time.Time{}
+			continue
+		}
+		var isScheduled bool
+		if queued.dueTime, isScheduled = q.link.scheduleFrame(queued.size(), q.lastDueTime); !isScheduled {
+			return
+		}
+		q.lastDueTime = queued.dueTime
+	}
 }
 
 // startWrite writes queued, or makes drain write it. A frame that is not first needs neither, because
@@ -191,7 +213,7 @@ func (q *sendQueue) close(cause error) {
 	for queued := q.head; queued != nil; queued = queued.next {
 		q.discardLocked(queued)
 	}
-	q.head, q.tail, q.frameCount, q.closeCause = nil, nil, 0, cause
+	q.head, q.tail, q.firstUnscheduled, q.frameCount, q.closeCause = nil, nil, nil, 0, cause
 }
 
 // takeFirstLocked removes the first frame, and reports whether it is to be written.
@@ -232,9 +254,12 @@ func (q *sendQueue) takeBatch(batch []frame) ([]frame, bool) {
 
 // computeDelayLocked returns how long the link holds the first frame back.
 func (q *sendQueue) computeDelayLocked() time.Duration {
+	q.scheduleFramesLocked()
 	switch {
 	case q.link.isBlocked():
 		return blockedPollInterval
+	case q.head == q.firstUnscheduled:
+		return max(time.Until(q.head.dueTime), 1)
 	case q.head.dueTime.IsZero():
 		return 0
 	}
@@ -249,6 +274,9 @@ func (q *sendQueue) finishBatch() (hasDueFrames bool) {
 		delay := q.computeDelayLocked()
 		if delay <= 0 {
 			return true
+		}
+		if q.firstUnscheduled != nil {
+			delay = min(delay, time.Until(q.firstUnscheduled.dueTime))
 		}
 		q.dueTimer.Reset(delay)
 	}
