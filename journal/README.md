@@ -302,6 +302,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Scheduling a node's link](link-scheduler.md)
 - [Units and packets per PUT](units-per-put.md)
 - [Slow storage machines](peer-health.md)
+- [An overload of the links that did not end](link-overload.md)
+- [A slow site was worse than a dead one](slow-sites.md)
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)
 - [Checks of the redesigns of 0.5.0](checks-0.5.0.md)
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)

@@ -117,6 +117,15 @@ func annotateError(shard Shard, err error) error {
 // syncedEnd is the end of the blocks that the drive acknowledged last for this file, or zero. The result is ErrAbsent
 // if the file has lost synced blocks. A write after them would hide that loss from the inventory.
 func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock, syncedEnd uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
+	c.AppendTimed(class, shard, generation, firstBlock, syncedEnd, blocks, timeout, func(_ time.Duration, err error) { done(err) })
+}
+
+// AppendTimed is Append that can be withdrawn, and that passes the time at the drive to done. That time
+// is zero if the node runs release 0.4.0.
+func (c *Client) AppendTimed(
+	class Class, shard Shard, generation uint64, firstBlock, syncedEnd uint32, blocks rpc.Payload, timeout time.Duration,
+	done func(driveTime time.Duration, err error),
+) rpc.AsyncCall {
 	recordRequest(c.transport, class, shard.ExtentID)
 	request := newShardRequest(class, shard, firstBlock, syncedEnd)
 	request.Generation = generation
@@ -125,9 +134,14 @@ func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock,
 	if cluster.IsRecoveryExtent(shard.ExtentID) {
 		method = appendRecoveryMethod
 	}
-	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(response *drivepb.BlockStates, _ rpc.Payload, err error) {
-		c.grant.Release(decodeDriveTime(response), err)
-		done(annotateError(shard, err))
+	return method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(response *drivepb.BlockStates, _ rpc.Payload, err error) {
+		driveTime := decodeDriveTime(response)
+		if c.needsDriveTime(class) {
+			c.grant.Release(driveTime, err)
+		} else { // Small objects share the drive's queue, so large ones must yield to that delay too.
+			c.grant.Release(0, err)
+		}
+		done(driveTime, annotateError(shard, err))
 	})
 }
 
@@ -155,7 +169,7 @@ func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock,
 	return checkReadResult(shard, blockCount, payload, err)
 }
 
-// needsDriveTime reports whether a read waits for its class's share of the drive, which is no delay of the link.
+// needsDriveTime reports whether a request waits for its class's share of the drive, which is no delay of the link.
 func (c *Client) needsDriveTime(class Class) bool {
 	return c.grant != nil && class != ClassClient
 }

@@ -131,12 +131,9 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 	startTime := time.Now()
 	done := func(err error) {
 		serverCall.Payload.Release()
-		switch {
-		case err != nil:
+		if err != nil {
 			serverCall.Fail(err)
-		case Class(request.Class) == ClassClient: // Small objects share its queue, so large ones must yield to that delay too.
-			serverCall.Reply(&drivepb.BlockStates{})
-		default:
+		} else {
 			serverCall.Reply(&drivepb.BlockStates{DriveTimeUs: uint64(time.Since(startTime).Microseconds())})
 		}
 	}

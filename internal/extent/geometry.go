@@ -9,10 +9,11 @@ import (
 )
 
 // A penalty ranks the ways to write to a group; the lowest is the best. It is the sum of the stall risk,
-// skippedSlotPenalty for each skipped slot, and TwoSitePenalty for a two-site geometry.
+// skippedSlotPenalty for each skipped slot, TwoSitePenalty for a two-site geometry, and SlowSitePenalty for one that includes a slow site.
 const (
 	skippedSlotPenalty = 4 // It exceeds every stall risk, and divides TwoSitePenalty.
 	TwoSitePenalty     = 100
+	SlowSitePenalty    = 2 * TwoSitePenalty
 	UnwritablePenalty  = 1000
 	NoSpacePenalty     = UnwritablePenalty + 1
 )
@@ -43,6 +44,9 @@ func ComputePenalty(geometry erasure.Geometry, health peerhealth.Assessment) int
 	penalty := skippedSlotPenalty*geometry.Slots().Subtract(available).Count() + computeStallRisk(geometry, available, health.SlowNodes)
 	if _, excluded := geometry.ExcludedSite(); excluded {
 		penalty += TwoSitePenalty
+	}
+	if !available.Intersect(health.SlowSite).IsEmpty() {
+		penalty += SlowSitePenalty
 	}
 	return penalty
 }

@@ -60,13 +60,13 @@ func (f *fixture) repackRecords(inputs []storedRecord) {
 	extenttest.RequireNoError(f.t, output.Verify(ctx, func(format.RecordEntry, []byte) error { return nil }))
 }
 
-// probeReads reads 48 KiB every 10 ms while task runs, and returns the longest latency.
-func (f *fixture) probeReads(record storedRecord, task func()) (maxLatency time.Duration) {
-	shard := drive.LocateShard(f.Source.Map(), record.Locator.ExtentId, 0)
+// probeSlot reads blockCount blocks of slot every 10 ms while task runs, and returns the longest latency.
+func (f *fixture) probeSlot(record storedRecord, slot int, blockCount uint32, task func()) (maxLatency time.Duration) {
+	shard := drive.LocateShard(f.Source.Map(), record.Locator.ExtentId, slot)
 	read := func() {
 		startTime := time.Now()
 		f.Client.Scheduler().RecordSmallTransfer(rpc.Receive, 0)
-		blocks, err := f.Client.Read(f.t.Context(), drive.ClassClient, shard, 0, 12)
+		blocks, err := f.Client.Read(f.t.Context(), drive.ClassClient, shard, 0, blockCount)
 		if err != nil {
 			f.t.Error(err)
 		}
@@ -92,7 +92,7 @@ func TestRepackingDoesNotDelayReadsOnSharedLink(t *testing.T) {
 	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
 		records := f.writeSealedRecords(slices.Repeat([]int{1_000_000}, 8)...)
 		f.Network.SetBandwidth(50e6, f.Transport.NodeID())
-		if actual := f.probeReads(records[0], func() { f.repackRecords(records) }); actual > expected {
+		if actual := f.probeSlot(records[0], 0, 12, func() { f.repackRecords(records) }); actual > expected {
 			t.Errorf("the slowest read takes %v, expected at most %v", actual, expected)
 		}
 	})
@@ -105,7 +105,7 @@ func TestLargeDownloadsFillASlowLinkWithoutBlockingSmallReads(t *testing.T) {
 		f.Network.SetBandwidth(bytesPerSecond, f.Transport.NodeID())
 		reader := f.startReader(readerConfig{})
 		startTime := time.Now()
-		latency := f.probeReads(records[0], func() {
+		latency := f.probeSlot(records[0], 0, 12, func() {
 			var downloads sync.WaitGroup
 			for _, record := range records {
 				downloads.Go(func() { f.requireReadable(reader, record) })

@@ -70,6 +70,9 @@ type StripeConfig struct {
 	// Their payload is at most the throughput of WindowDuration, or MinWindowBytes, which an overload halves.
 	WindowDuration time.Duration
 	MinWindowBytes int
+	// Small stripes cause at most MaxLinkDelay of queue delay in the network, unless they have less than MinLinkWindowBytes in flight.
+	MaxLinkDelay       time.Duration
+	MinLinkWindowBytes int
 }
 
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
@@ -120,6 +123,7 @@ func DefaultConfig() Config {
 			BurstBytes: 1 << 20, BurstsPerInterval: 16,
 			MaxFastLatency:  10 * ms,
 			MaxSmallStripes: 4, MaxBulkStripes: 8, WindowDuration: 200 * ms, MinWindowBytes: 8 << 20,
+			MaxLinkDelay: 120 * ms, MinLinkWindowBytes: 64 << 10,
 		},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,

@@ -3,7 +3,7 @@
 //
 // A Limiter refuses work for load. Each resource has one: the processors, small writes, bulk
 // writes, drive reads, and every busy index range. The other types schedule admitted work and
-// never refuse it: StripeBatcher, Hedger and BatchQueue. Memory bounds the bytes that requests
+// never refuse it: StripeBatcher, LinkWindow, Hedger and BatchQueue. Memory bounds the bytes that requests
 // hold, and refuses requests while it is exhausted.
 //
 // Invariants:

@@ -63,6 +63,8 @@ var (
 		"Start them before their maintenance period ends. Their drives and votes are not replaced until then.")
 	linkDown = defineKind("LINK_DOWN", warning, "running voters cannot reach each other; one example is listed for each pair of sites",
 		"Restore the network between them. Until then, stop only what 'tristore admin safe-to-stop' approves.")
+	siteSlow = defineKind("SITE_SLOW", warning, "gateways avoid a site whose link or drives are slow, and write at twice the space or more",
+		"Check the bandwidth and the packet loss between the sites, and the site's drives. Gateways try the site again within 8 minutes.")
 	storeFailed = defineKind("STORE_FAILED", warning, "nodes cannot use their index or control store",
 		"Mount the node's own index drive. If it is broken, replace it once 'tristore admin safe-to-stop' approves the node, and keep the old one.")
 	replicaDiverged = defineKind("REPLICA_DIVERGED", warning, "replicas differ from the majority and serve nothing",

@@ -65,6 +65,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		for _, link := range s.listFailedLinks() {
 			findings.add(linkDown, "%s", link)
 		}
+		s.addSlowSiteFindings(&findings)
 		s.addSharedDeviceFindings(&findings)
 		s.addGroupFindings(&findings)
 		s.addSealFindings(&findings)

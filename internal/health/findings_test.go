@@ -24,6 +24,7 @@ func TestFindings(t *testing.T) {
 		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_UNCONFIRMED, 1, 2, 3, 4, 5) }, "QUORUM_AT_RISK REPLICA_UNVERIFIED", 4},
 		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 4},
 		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 4},
+		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.SlowSites = []uint32{1} }, "SITE_SLOW", 4},
 		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
 		{func(m *model) { m.Status.WallTimeMs = m.Status.ClusterTimeMs + 59_000 }, "", 4},
 		{func(m *model) { m.Status.ClusterTimeMs, m.Status.WallTimeMs = 100_000, 39_000 }, "CLUSTER_TIME_DIFFERS", 4},

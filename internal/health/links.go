@@ -31,3 +31,18 @@ func (s *Snapshot) listFailedLinks() []string {
 	}
 	return links
 }
+
+// addSlowSiteFindings names the sites that running gateways avoid.
+func (s *Snapshot) addSlowSiteFindings(findings *findingList) {
+	for site := range uint32(cluster.SiteCount) {
+		gatewayCount := 0
+		for nodeID, heartbeat := range s.heartbeats {
+			if node := s.Nodes[nodeID]; node != nil && !node.Down && slices.Contains(heartbeat.GetSlowSites(), site) {
+				gatewayCount++
+			}
+		}
+		if gatewayCount > 0 {
+			findings.add(siteSlow, "%s (gateways that avoid it: %d)", GetSiteName(s.Map, site), gatewayCount)
+		}
+	}
+}

@@ -265,6 +265,7 @@ func (n *Node) buildReport() controlclient.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
+	report.SlowSites = n.peers.ListSlowSites()
 	report.IndexSpace = n.measureIndexSpace()
 	_, report.IndexFailure = n.indexStore.Load()
 	_, report.ControlFailure = n.controlStore.Load()

@@ -8,6 +8,8 @@
 package peerhealth
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +45,10 @@ type View struct {
 	averageLatencies [operationCount]time.Duration // Of all drives.
 	stragglerBytes   int
 	comparisonTime   time.Time // Of the last call of compareNodes.
+	slowSites        [ClientAppend + 1]slowSiteDetector
+	// unavailableSites is cached for assessedMap.
+	assessedMap      *cluster.Map
+	unavailableSites [erasure.SiteCount]bool
 }
 
 // NewView returns a view that asks isReachable for the transport's verdict on a node.
@@ -52,6 +58,8 @@ func NewView(isReachable func(nodeID uint32) bool) *View {
 
 // Request is an outstanding request to a drive.
 type Request struct {
+	// IsLarge is set by the caller for a transfer of the link's scheduler, which causes a queue on the narrowest link of any cluster.
+	IsLarge   bool
 	operation Operation
 	drive     *driveState
 	node      *nodeState
@@ -63,7 +71,7 @@ func (v *View) StartRequest(operation Operation, shard drive.Shard) Request {
 	now := time.Now()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	request := Request{operation, v.findDrive(shard.DriveID), v.findNode(shard.NodeID, erasure.SlotSite(shard.Slot)), now}
+	request := Request{operation: operation, drive: v.findDrive(shard.DriveID), node: v.findNode(shard.NodeID, erasure.SlotSite(shard.Slot)), startTime: now}
 	request.drive.activities[operation].recordRequest(now)
 	if operation.isForClient() {
 		v.sites[request.node.site].silence.recordRequest(shard.NodeID)
@@ -78,6 +86,9 @@ func (v *View) FinishRequest(request Request, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	request.drive.activities[request.operation].recordResult(now, request.startTime, err)
+	if errors.Is(err, context.Canceled) { // The request was withdrawn, which is no answer of its site.
+		return
+	}
 	if err == nil {
 		average := &v.averageLatencies[request.operation]
 		*average = flow.UpdateAverage(*average, latency)
@@ -89,6 +100,9 @@ func (v *View) FinishRequest(request Request, err error) {
 	if err == nil {
 		v.recordLatency(request, now)
 	}
+	if err == nil && !request.IsLarge {
+		v.slowSites[request.operation].recordLatency(request.node.site, now, latency)
+	}
 }
 
 // Assessment has the verdicts on some slots of a placement group.
@@ -99,6 +113,8 @@ type Assessment struct {
 	Full erasure.SlotSet
 	// Slow slots are available, but their nodes often answer later than the others of their site.
 	Slow erasure.SlotSet
+	// SlowSite slots are available, but their whole site answers late while both others have spare capacity.
+	SlowSite erasure.SlotSet
 	// SlowNodes partitions Slow by node. It is computed only for appends.
 	SlowNodes []erasure.SlotSet
 }
@@ -140,6 +156,7 @@ func (v *View) AssessSlots(operation Operation, clusterMap *cluster.Map, driveID
 			result.Slow = result.Slow.With(slot)
 		}
 	}
+	result.SlowSite = v.findSlowSiteSlots(operation, clusterMap, slots.Subtract(result.Unavailable), now)
 	if operation == ClientAppend {
 		result.SlowNodes = partitionByNode(clusterMap, driveIDs, result.Slow)
 	}

@@ -134,10 +134,27 @@ func (m Method[Request, Response]) CallWithPayload(
 func (m Method[Request, Response]) CallAsync(
 	t *Transport, node uint32, lane Lane, request Request, payload Payload, timeout time.Duration,
 	callback func(response Response, payload Payload, err error),
-) {
+) AsyncCall {
 	call := &pendingCall{complete: func(reply frame, err error) { callback(m.decodeResponse(node, reply, err)) }}
-	if _, err := t.startCall(node, lane, call, m.number, request, payload, timeout, true); err != nil {
+	connection, err := t.startCall(node, lane, call, m.number, request, payload, timeout, true)
+	if err != nil {
 		go call.complete(frame{}, wrapNotSent(err))
+		return AsyncCall{}
+	}
+	return AsyncCall{connection, call}
+}
+
+// AsyncCall identifies a call of CallAsync. The zero value identifies none.
+type AsyncCall struct {
+	connection *outboundConnection
+	call       *pendingCall
+}
+
+// Withdraw removes the request from the send queue, and invokes its callback with an error that wraps ErrNotSent
+// and context.Canceled. It does nothing if the request has left that queue.
+func (c AsyncCall) Withdraw() {
+	if c.call != nil && !c.connection.queue.cancel(&c.call.request) {
+		c.connection.cancelCall(c.call, context.Canceled)
 	}
 }
 

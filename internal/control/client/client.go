@@ -61,6 +61,8 @@ type Report struct {
 	MinimumEpoch uint64
 	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
 	RecoveryLagMs int64
+	// SlowSites is that of controlpb.HeartbeatRequest.
+	SlowSites []uint32
 	// HasRecoveryFence is that of controlpb.HeartbeatRequest.
 	HasRecoveryFence bool
 	// IndexFailure and ControlFailure are set while the local store cannot be used.

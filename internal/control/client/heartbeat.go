@@ -109,6 +109,7 @@ func (c *Client) sendHeartbeat() error {
 		report := (*reporter)()
 		request.Drives = report.Drives
 		request.IndexSpace = report.IndexSpace
+		request.SlowSites = report.SlowSites
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.PartialProgress = report.PartialProgress
 		request.HasRecoveryFence = report.HasRecoveryFence

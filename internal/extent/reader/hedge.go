@@ -33,13 +33,13 @@ type hedgeSchedule struct {
 }
 
 // startHedgeSchedule is called after the first fetches. ownSlots are those of the segments.
-func (s *segmentRead) startHedgeSchedule(ownSlots erasure.SlotSet, blockCount uint32, isLargeObject bool) hedgeSchedule {
+func (s *segmentRead) startHedgeSchedule(ownSlots erasure.SlotSet, blockCount uint32) hedgeSchedule {
 	r := s.reader
 	h := hedgeSchedule{read: s, blockCount: blockCount, startTime: time.Now(), firstSlots: s.findOutstandingSlots()}
 	latency := r.config.Peers.EstimateReadLatency(h.firstSlots)
 	h.delay = r.hedger.StartRead(latency.Average, blockCount, r.config.Background)
 	h.hedgeTime = h.startTime.Add(h.delay)
-	if s.geometry.HasLocalParity() && !r.config.Background && !isLargeObject && r.hedger.EarnEarlyHedges(h.firstSlots.Count(), latency.Average, latency.Headroom) {
+	if s.geometry.HasLocalParity() && !r.config.Background && !s.isLargeObject && r.hedger.EarnEarlyHedges(h.firstSlots.Count(), latency.Average, latency.Headroom) {
 		h.earlySlots = ownSlots.Intersect(h.firstSlots)
 		h.earlyDelay = r.hedger.ComputeEarlyDelay(latency.Limit, blockCount)
 		h.earlyTime = h.startTime.Add(h.earlyDelay)

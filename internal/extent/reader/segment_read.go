@@ -48,13 +48,14 @@ type fetch struct {
 // unavailable, fails or is late are decoded from the same blocks of the rest of their triple. If those
 // are unavailable, fail or are late too, or without local parity, k other slots are asked. The first way wins.
 type segmentRead struct {
-	reader      *Reader
-	clusterMap  *cluster.Map
-	extentID    uint64
-	geometry    erasure.Geometry
-	driveIDs    []uint64
-	rebuilding  erasure.SlotSet // These may lack the shard. The further round trip is risked only to save k reads.
-	waitForLink linkWaiter
+	reader        *Reader
+	clusterMap    *cluster.Map
+	extentID      uint64
+	geometry      erasure.Geometry
+	driveIDs      []uint64
+	rebuilding    erasure.SlotSet // These may lack the shard. The further round trip is risked only to save k reads.
+	waitForLink   linkWaiter
+	isLargeObject bool
 
 	unresolved []format.Segment
 	windows    []format.BlockWindow // By slot, for the resolved segments.
@@ -91,7 +92,7 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 	read := &segmentRead{
 		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs, rebuilding: group.RebuildingSlots(),
 		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
-		responses: responseQueue{ready: make(chan struct{}, 1)},
+		responses: responseQueue{ready: make(chan struct{}, 1)}, isLargeObject: flow.IsLargeTransfer(ctx),
 	}
 	replaced := read.substituteMirrors()
 	err := read.run(ctx, isRefusable)
@@ -134,7 +135,7 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 		return err
 	}
 
-	hedges := s.startHedgeSchedule(slots, blockCount, flow.IsLargeTransfer(ctx))
+	hedges := s.startHedgeSchedule(slots, blockCount)
 	timer := time.NewTimer(hedges.computeTimeout())
 	defer timer.Stop()
 	for {
@@ -177,8 +178,11 @@ func (s *segmentRead) run(ctx context.Context, isRefusable bool) error {
 	}
 }
 
+// assessSlots counts a slow site as unavailable. A read still asks unavailable slots if it has no other sources.
 func (s *segmentRead) assessSlots(slots erasure.SlotSet) peerhealth.Assessment {
-	return s.reader.config.Peers.AssessSlots(s.reader.operation, s.clusterMap, s.driveIDs, slots)
+	health := s.reader.config.Peers.AssessSlots(s.reader.operation, s.clusterMap, s.driveIDs, slots)
+	health.Unavailable = health.Unavailable.Union(health.SlowSite)
+	return health
 }
 
 // includeSourceBlocks extends needed by the overlapping blocks that its slot contributes to the decoding of
@@ -385,6 +389,7 @@ func (s *segmentRead) startFetch(requested format.Segment) {
 	r.metrics.shardReadBytes.Add(float64(requested.Blocks.Count() * drive.BlockSize))
 	// The request outlives the read, so that a stalled drive is noticed.
 	request := r.config.Peers.StartRequest(r.operation, shard)
+	request.IsLarge = s.isLargeObject
 	started.readID = drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {
 		started.result, started.err = result, err
 		r.config.Peers.FinishRequest(request, err)

@@ -10,6 +10,9 @@ import (
 // would otherwise wait for every large one before it.
 const MinBulkRecordSize = 1 << 20
 
+// maxStallTime is the pause of all drives that uploads outlast without a refusal. It exceeds a failover.
+const maxStallTime = queueTimeout / 2
+
 // Admit returns a flow.Refusal if client may not start an upload of size bytes, or of -1 for an unknown size.
 func (w *Writer) Admit(client flow.Client, size int64) error {
 	if size >= 0 && size < MinBulkRecordSize {
@@ -22,7 +25,7 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 func (s *stream) isWindowFullLocked(now time.Time) bool {
 	// The streams share links and drives, so an overload of either limits both.
 	isOverloaded := s.writer.small.limiter.IsOverloaded(now) || s.writer.bulk.limiter.IsOverloaded(now)
-	return s.batcher.IsWindowFull(isOverloaded, s.limiter.Throughput())
+	return s.batcher.IsWindowFull(isOverloaded, s.limiter.Throughput()) || s.batcher.InFlightBytes() >= s.linkWindow.MaxBytes()
 }
 
 // recordAppendLocked passes the arrival of a record to flow control, before the record is queued.
@@ -64,6 +67,18 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	s.limiter.RecordDelay(now, delay)
 	// Large uploads are too rare to show an overload soon or without gaps, and a gap would admit all parts of a video.
 	w.bulk.limiter.InheritOverload(now, w.small.limiter.OverloadEndTime())
+}
+
+// recordStallLocked passes the age of the stream's oldest stripe to the limiter, once nothing has been acknowledged for
+// maxStallTime. The limiter would otherwise admit everything while links or drives complete nothing.
+func (s *stream) recordStallLocked(now time.Time) {
+	if s.extent == nil || len(s.extent.inFlight) == 0 || now.Sub(s.progressTime) < maxStallTime || s.isBulk && !s.writer.small.isActive(now) {
+		return
+	}
+	if age := now.Sub(s.extent.inFlight[0].appendTime); age >= maxStallTime {
+		s.limiter.RecordLatency(age)
+		s.limiter.RecordDelay(now, age)
+	}
 }
 
 func (s *stream) estimateQueueDelayLocked(latency time.Duration) time.Duration {

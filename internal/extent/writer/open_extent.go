@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -109,13 +110,8 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	w := e.writer
 	health := w.config.assessGroup(clusterMap, e.driveIDs)
 	unavailable := health.Unavailable
-	if len(e.inFlight) > 0 {
-		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
-		first := e.inFlight[0]
-		if !e.geometry.CanAcknowledge(first.synced.Union(first.pending.Subtract(unavailable))) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {
-			e.failOverLocked(errors.New("drives are unreachable or stalled"), first.pending.Intersect(unavailable))
-			return 0
-		}
+	if len(e.inFlight) > 0 && e.failOverIfDelayedLocked(clusterMap, health) {
+		return 0
 	}
 	health.Unavailable = unavailable.Union(e.missing)
 	penalty := extent.ComputePenalty(e.geometry, health)
@@ -137,6 +133,28 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		return 0
 	}
 	return time.Until(e.allocationTime.Add(cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs)))
+}
+
+// failOverIfDelayedLocked gives up the stripes in flight if the first one needs drives that are unavailable or in a slow site, and
+// a spare does not. Without an alternative, waiting is better than writing again: all drives may be overloaded.
+func (e *openExtent) failOverIfDelayedLocked(clusterMap *cluster.Map, health peerhealth.Assessment) bool {
+	first := e.inFlight[0]
+	needsAnyOf := func(slots erasure.SlotSet) bool {
+		return !e.geometry.CanAcknowledge(first.synced.Union(first.pending.Subtract(slots)))
+	}
+	avoided := health.Unavailable.Union(health.SlowSite)
+	if !needsAnyOf(avoided) {
+		return false
+	}
+	limit, cause := e.stream.computePenaltyLimit(clusterMap), "drives are unreachable or stalled"
+	if !needsAnyOf(health.Unavailable) {
+		limit, cause = min(limit, extent.SlowSitePenalty), "a site is slow"
+	}
+	if !e.writer.pool.hasSpare(clusterMap, limit) {
+		return false
+	}
+	e.failOverLocked(errors.New(cause), first.pending.Intersect(avoided))
+	return true
 }
 
 // detectSiteReturnLocked updates siteReturnTime, and prepares the connections to a site that has returned.

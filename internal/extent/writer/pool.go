@@ -120,11 +120,19 @@ func (p *extentPool) isAlternative(spare allocation) bool {
 	return slices.Contains(p.preferredGroups[alternativeGroup], spare.groupID())
 }
 
-// take removes the best writable spare. Among equals, it prefers those of the stream's own group.
-func (p *extentPool) take(clusterMap *cluster.Map, isBulk bool) (allocation, erasure.Geometry, bool) {
+// findBestGeometry returns that of the best spare, or zero.
+func (p *extentPool) findBestGeometry(clusterMap *cluster.Map) erasure.Geometry {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index, geometry, ok := p.offerLocked(clusterMap, extent.UnwritablePenalty)
+	_, geometry, _ := p.findBestLocked(clusterMap)
+	return geometry
+}
+
+// take removes the best spare with a penalty below limit. Among equals, it prefers those of the stream's own group.
+func (p *extentPool) take(clusterMap *cluster.Map, isBulk bool, limit int) (allocation, erasure.Geometry, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, geometry, ok := p.offerLocked(clusterMap, limit)
 	if !ok {
 		return allocation{}, 0, false
 	}
@@ -133,7 +141,7 @@ func (p *extentPool) take(clusterMap *cluster.Map, isBulk bool) (allocation, era
 		if p.isAlternative(spare) != isBulk || spare.isObsolete(clusterMap) {
 			continue
 		}
-		if candidateGeometry, penalty := p.config.selectGeometry(clusterMap, spare.driveIDs); penalty <= bestPenalty && penalty < extent.UnwritablePenalty {
+		if candidateGeometry, penalty := p.config.selectGeometry(clusterMap, spare.driveIDs); penalty <= bestPenalty && penalty < limit {
 			index, geometry = candidate, candidateGeometry
 		}
 	}

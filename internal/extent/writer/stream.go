@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
@@ -17,9 +18,11 @@ type stream struct {
 	isBulk       bool
 	batcher      *flow.StripeBatcher
 	limiter      *flow.Limiter
+	linkWindow   *flow.LinkWindow
 	queue        []*PendingRecord
 	queuedBytes  int
 	extent       *openExtent // Nil until the next stripe needs one.
+	hasTwoSites  bool        // Of the last extent.
 	progressTime time.Time   // Of the last acknowledgment.
 	timer        *time.Timer
 	timerExpiry  time.Time // Zero unless the timer is running.
@@ -118,9 +121,11 @@ func (s *stream) acceptsBulkRecords(now time.Time) bool {
 // takeBatchLocked removes the records of the next stripe from the queues. ownBytes is the payload of
 // those of s. In a small stripe, bulk records follow them.
 func (s *stream) takeBatchLocked(now time.Time) (batch []*PendingRecord, ownBytes int) {
-	batch, ownBytes = s.takeRecordsLocked(format.MaxStripePayload)
+	// Two stripes fill the window, so the links are not idle for a round trip after each.
+	maxBytes := min(s.linkWindow.MaxBytes()/2, format.MaxStripePayload)
+	batch, ownBytes = s.takeRecordsLocked(max(maxBytes, s.queue[0].payloadShare))
 	if s.acceptsBulkRecords(now) {
-		bulkRecords, _ := s.writer.bulk.takeRecordsLocked(min(s.batcher.FillLimit(), format.MaxStripePayload) - ownBytes)
+		bulkRecords, _ := s.writer.bulk.takeRecordsLocked(min(s.batcher.FillLimit(), maxBytes) - ownBytes)
 		batch = append(batch, bulkRecords...)
 	}
 	return batch, ownBytes
@@ -150,7 +155,7 @@ func (s *stream) prepareExtentLocked() (erasure.SlotSet, bool) {
 			return targets, true
 		}
 	}
-	spare, geometry, ok := w.pool.take(clusterMap, s.isBulk)
+	spare, geometry, ok := w.pool.take(clusterMap, s.isBulk, s.computePenaltyLimit(clusterMap))
 	if !ok {
 		// The limits on size and age yield to availability while control cannot allocate.
 		return targets, isWritable && !s.extent.hasReachedLimit(clusterMap, limitOverrunFactor)
@@ -159,8 +164,26 @@ func (s *stream) prepareExtentLocked() (erasure.SlotSet, bool) {
 		s.extent.retireLocked()
 	}
 	s.extent = newOpenExtent(s, spare, geometry)
+	_, s.hasTwoSites = geometry.ExcludedSite()
 	w.extents[s.extent] = struct{}{}
 	return s.extent.selectTargetsLocked(clusterMap)
+}
+
+// computePenaltyLimit returns the penalty below which the stream may use a spare. A two-site geometry puts two to three
+// times the bytes on the remaining sites. If one of those is congested, the third has probably only lost packets, and waiting
+// for it is better. While the stream waits, that congestion ends, so a site that has really failed is left soon after.
+func (s *stream) computePenaltyLimit(clusterMap *cluster.Map) int {
+	w := s.writer
+	excludedSite, hasTwoSites := w.pool.findBestGeometry(clusterMap).ExcludedSite()
+	if s.hasTwoSites || !hasTwoSites || clusterMap.FindUnavailableSites()[excludedSite] {
+		return extent.UnwritablePenalty
+	}
+	for site := range erasure.SiteCount {
+		if site != excludedSite && w.config.Peers.IsSiteCongested(site) {
+			return extent.TwoSitePenalty
+		}
+	}
+	return extent.UnwritablePenalty
 }
 
 // expireQueuedLocked fails the records that have no prospect of being written.

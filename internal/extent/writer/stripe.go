@@ -35,6 +35,7 @@ type stripe struct {
 	blocks        format.BlockRange
 	payloadBytes  int
 	ownBytes      int // The payload of the records of its own stream.
+	inFlightBytes int // Of its stream at closeTime, including ownBytes.
 	closeTime     time.Time
 	burstInterval time.Duration
 	drives        *drive.Client
@@ -46,6 +47,10 @@ type stripe struct {
 	cancel context.CancelFunc
 	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
 	sentTime, acknowledgmentTime time.Time
+
+	// Of the synced units: the longest time at a drive, and by site the shortest time in the network.
+	driveTime  time.Duration
+	roundTrips [erasure.SiteCount]time.Duration
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -87,6 +92,7 @@ func (e *openExtent) appendStripeLocked(targets erasure.SlotSet, now time.Time) 
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
 	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.ownBytes)
+	s.inFlightBytes = e.stream.batcher.InFlightBytes()
 
 	encoder := w.findEncoderLocked(e.geometry)
 	w.tasks.Go(func() {
@@ -131,34 +137,41 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 func (s *stripe) sendUnits(units []*buffer.Buffer, targets erasure.SlotSet) {
 	config := &s.extent.writer.config
 	slots := slices.AppendSeq(slices.Collect(targets.OutsideSite(config.Site).All()), targets.InSite(config.Site).All())
+	calls := make([]rpc.AsyncCall, len(slots))
 	for index, slot := range slots {
 		burstIndex := index * s.unitBytes() / config.Flow.Stripes.BurstBytes
 		time.Sleep(time.Until(s.closeTime.Add(time.Duration(burstIndex) * s.burstInterval)))
-		s.sendUnit(slot, rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes})
+		calls[index] = s.sendUnit(slot, rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes})
 		if index+1 == len(slots)/2 {
 			config.Hook.Reach(extent.PointDuringAppend)
 		}
 	}
+	// The units of an aborted stripe would compete for the links with their own replacements.
+	context.AfterFunc(s.ctx, func() {
+		for _, call := range calls {
+			call.Withdraw()
+		}
+	})
 }
 
-// sendUnit starts the append to slot. The unit of a bulk stripe first waits for the link, unless the stripe is aborted.
-func (s *stripe) sendUnit(slot int, unit rpc.Payload) {
+// sendUnit starts the append to slot. The unit of a bulk stripe first waits for the link. An aborted stripe sends nothing.
+func (s *stripe) sendUnit(slot int, unit rpc.Payload) rpc.AsyncCall {
 	e, w := s.extent, s.extent.writer
 	shard := e.shards[slot]
-	drives := s.drives
-	if e.stream.isBulk {
-		var err error
+	drives, err := s.drives, s.ctx.Err()
+	if err == nil && e.stream.isBulk {
 		drives, err = drives.WaitForLink(s.ctx, s.appendTime, drive.ClassClient, rpc.Send, shard, s.blocks.Count())
-		if err != nil {
-			s.handleResponse(slot, 0, err)
-			return
-		}
 	}
-	syncedEnd := e.syncedEnds[slot].Load()
+	if err != nil {
+		s.handleResponse(slot, unitResult{err: err})
+		return rpc.AsyncCall{}
+	}
+	syncedEnd, sendTime := e.syncedEnds[slot].Load(), time.Now()
 	request := w.config.Peers.StartRequest(peerhealth.ClientAppend, shard)
-	drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, unit, appendTimeout, func(err error) {
+	request.IsLarge = e.stream.isBulk
+	return drives.AppendTimed(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, unit, appendTimeout, func(driveTime time.Duration, err error) {
 		w.config.Peers.FinishRequest(request, err)
-		s.handleResponse(slot, syncedEnd, err)
+		s.handleResponse(slot, unitResult{syncedEnd, driveTime, max(time.Since(sendTime)-driveTime, 1), err})
 	})
 }
 
@@ -181,15 +194,24 @@ func (s *stripe) runAfterSendTasks() {
 	}
 }
 
-func (s *stripe) handleResponse(slot int, syncedEnd uint32, err error) {
-	e, w := s.extent, s.extent.writer
+// unitResult is the outcome of an append.
+type unitResult struct {
+	syncedEnd              uint32 // That of the request.
+	driveTime, networkTime time.Duration
+	err                    error
+}
+
+func (s *stripe) handleResponse(slot int, result unitResult) {
+	e, w, err := s.extent, s.extent.writer, result.err
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	s.pending = s.pending.Without(slot)
 	// The seal's trim removes the units of aborted stripes, so their absence shows no damage.
-	mayBeTrimmed := e.isSealing && syncedEnd > e.acknowledgedBlocks
+	mayBeTrimmed := e.isSealing && result.syncedEnd > e.acknowledgedBlocks
 	if err == nil {
-		s.synced = s.synced.With(slot)
+		s.synced, s.driveTime = s.synced.With(slot), max(s.driveTime, result.driveTime)
+		roundTrip := &s.roundTrips[erasure.SlotSite(slot)]
+		*roundTrip = min(cmp.Or(*roundTrip, result.networkTime), result.networkTime)
 		e.syncedEnds[slot].Store(s.blocks.End)
 	} else if errors.Is(err, drive.ErrAbsent) && !mayBeTrimmed {
 		e.missing, e.damaged = e.missing.With(slot), e.damaged.With(slot)
@@ -243,6 +265,9 @@ func (s *stripe) acknowledgeLocked() {
 	e.acknowledgedBlocks = s.blocks.End
 	e.missing = e.missing.Union(e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
 	e.stream.batcher.RecordLatency(now.Sub(s.closeTime))
+	if !e.stream.isBulk { // The link's scheduler limits bulk stripes.
+		e.stream.linkWindow.RecordDelivery(s.inFlightBytes, max(now.Sub(s.closeTime)-s.driveTime, 0), slices.Max(s.roundTrips[:]))
+	}
 	for _, stream := range e.writer.listStreams() {
 		stream.recordAcknowledgmentLocked(s, now)
 	}

@@ -83,8 +83,8 @@ func New(config Config) *Writer {
 		wakeup:    make(chan struct{}, 1),
 	}
 	policy := config.Flow
-	w.small = stream{writer: w, batcher: policy.NewStripeBatcher(false), limiter: policy.NewLimiter(policy.SmallWrites)}
-	w.bulk = stream{writer: w, isBulk: true, batcher: policy.NewStripeBatcher(true), limiter: policy.NewLimiter(policy.BulkWrites)}
+	w.small = stream{writer: w, batcher: policy.NewStripeBatcher(false), linkWindow: policy.NewLinkWindow(), limiter: policy.NewLimiter(policy.SmallWrites)}
+	w.bulk = stream{writer: w, isBulk: true, batcher: policy.NewStripeBatcher(true), linkWindow: policy.NewLinkWindow(), limiter: policy.NewLimiter(policy.BulkWrites)}
 	w.uploads = policy.NewUploadCounter()
 	w.sealContext, w.cancelSeals = context.WithCancel(context.Background())
 	loopContext, cancelLoops := context.WithCancel(w.sealContext)
@@ -186,6 +186,7 @@ func (w *Writer) checkExtentsAndQueues(clusterMap *cluster.Map) time.Duration {
 		delay = min(delay, extent.checkStateLocked(clusterMap))
 	}
 	for _, stream := range w.listStreams() {
+		stream.recordStallLocked(time.Now())
 		stream.shedBacklogLocked(time.Now())
 		stream.dispatchLocked()
 		stream.expireQueuedLocked()
