@@ -30,6 +30,9 @@ The development link could not show this: its queue was unbounded and lost nothi
 
 By their mean sizes, the PUTs and GETs of those two bursts used 93 and 84% of the links.
 
+The test in virtual time then failed in one of ten runs. At the start of a burst, the last answers to an earlier stripe counted as proof that the other sites were alive, although
+they then answered nothing either. A site is now silent only while no other has been waiting just as long.
+
 ## A wrong guess about the base latency
 
 The first window let its base latency drift upward with stripes of at most 64 KiB. Under a constant latency of 1 s, its test left the window at 138 KiB: the drift ended as soon as the

@@ -136,8 +136,8 @@ func TestUnitsOfAnAbortedStripeLeaveTheSendQueues(t *testing.T) {
 		target, _ := f.startObservedWriter()
 		f.limitSite(1, 10e3)
 		f.writeRecords(target, slices.Repeat([]int{1_000_000}, 8)...)
-		// The first stripe has one record, and its units are being written to the sockets.
-		const maxStragglerBytes = 4 * 1_100_000 / 6
+		// Each of the four sockets has taken the units of at most two records.
+		const maxStragglerBytes = 4 * 2_100_000 / 6
 		time.Sleep(oneRoundTrip)
 		if actual := target.MeasureBacklog().StragglerBytes; actual > maxStragglerBytes {
 			t.Errorf("%d bytes of aborted stripes remain, expected at most %d", actual, maxStragglerBytes)

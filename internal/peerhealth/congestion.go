@@ -129,7 +129,7 @@ func (v *View) findSlowSiteSlots(operation Operation, clusterMap *cluster.Map, s
 		v.assessedMap, v.unavailableSites = clusterMap, clusterMap.FindUnavailableSites()
 	}
 	for site := range v.sites {
-		if site != detector.slowSite && (v.unavailableSites[site] || v.sites[site].isSilent(now)) {
+		if site != detector.slowSite && (v.unavailableSites[site] || v.isSilent(site, now)) {
 			return avoided
 		}
 	}

@@ -37,6 +37,8 @@ type siteState struct {
 	averageRead      time.Duration
 	fastestRead      time.Duration
 	silence          siteSilence
+	requestCount     int       // Outstanding.
+	progressTime     time.Time // Of the last result, or of the request that ended an idle period.
 }
 
 func (s *siteState) recordLatency(operation Operation, latency time.Duration) {
@@ -133,6 +135,7 @@ func (s *siteSilence) recordRequest(nodeID uint32) {
 }
 
 func (v *View) recordSiteResult(site int, now time.Time, latency time.Duration) {
+	v.sites[site].progressTime = now
 	silence := &v.sites[site].silence
 	peakLag := silence.peakLag
 	// A longer lag was an outage, and says nothing about the site's latency.
@@ -158,9 +161,26 @@ func (v *View) recordSiteResult(site int, now time.Time, latency time.Duration) 
 	}
 }
 
-func (s *siteState) isSilent(now time.Time) bool {
-	lagStartTime := s.silence.lagStartTime
-	return !lagStartTime.IsZero() && !now.Before(s.computeSilenceDeadline()) && now.Sub(lagStartTime) < maxSiteSilence
+func (s *siteState) recordRequest(nodeID uint32, now time.Time) {
+	if s.requestCount == 0 {
+		s.progressTime = now
+	}
+	s.requestCount++
+	s.silence.recordRequest(nodeID)
+}
+
+func (v *View) isSilent(site int, now time.Time) bool {
+	lagStartTime := v.sites[site].silence.lagStartTime
+	if lagStartTime.IsZero() || now.Before(v.sites[site].computeSilenceDeadline()) || now.Sub(lagStartTime) >= maxSiteSilence {
+		return false
+	}
+	// The answers that began the lag may have been the last of an earlier stripe, before all links became slow.
+	for index := range v.sites {
+		if other := &v.sites[index]; index != site && other.requestCount > 1 && other.progressTime.Sub(lagStartTime) < siteLagMargin {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *siteState) computeSilenceDeadline() time.Time {
@@ -173,7 +193,7 @@ func (s *siteState) computeSilenceDeadline() time.Time {
 func (v *View) IsSiteSilent(site int) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.sites[site].isSilent(time.Now())
+	return v.isSilent(site, time.Now())
 }
 
 // LimitToSiteTimeout returns delay, or the shorter time after which a site that lags now will be silent.

@@ -74,7 +74,7 @@ func (v *View) StartRequest(operation Operation, shard drive.Shard) Request {
 	request := Request{operation: operation, drive: v.findDrive(shard.DriveID), node: v.findNode(shard.NodeID, erasure.SlotSite(shard.Slot)), startTime: now}
 	request.drive.activities[operation].recordRequest(now)
 	if operation.isForClient() {
-		v.sites[request.node.site].silence.recordRequest(shard.NodeID)
+		v.sites[request.node.site].recordRequest(shard.NodeID, now)
 	}
 	return request
 }
@@ -86,6 +86,9 @@ func (v *View) FinishRequest(request Request, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	request.drive.activities[request.operation].recordResult(now, request.startTime, err)
+	if request.operation.isForClient() {
+		v.sites[request.node.site].requestCount--
+	}
 	if errors.Is(err, context.Canceled) { // The request was withdrawn, which is no answer of its site.
 		return
 	}
@@ -142,7 +145,7 @@ func (v *View) AssessSlots(operation Operation, clusterMap *cluster.Map, driveID
 		activity := &state.activities[operation]
 		site := &v.sites[erasure.SlotSite(slot)]
 		isLagging := operation == ClientAppend && state.isLagging(v.stragglerBytes)
-		if activity.hasFailed(now) || activity.isStalled(now, averageLatency) || isLagging || site.isSilent(now) {
+		if activity.hasFailed(now) || activity.isStalled(now, averageLatency) || isLagging || v.isSilent(erasure.SlotSite(slot), now) {
 			result.Unavailable = result.Unavailable.With(slot)
 			if activity.hasFailed(now) && activity.isFull {
 				result.Full = result.Full.With(slot)
