@@ -1,7 +1,5 @@
 //go:build namespaces
 
-// Package network tests a multi-process cluster on real TCP, whose packets Linux shapes and drops.
-// It needs root, ip, tc and nsenter. No packet leaves the namespaces of a test.
 package network
 
 import (
