@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Drive describes one data drive.
@@ -50,6 +52,8 @@ type Group struct {
 	SlotBytes uint64   // bytes stored in each slot
 	// SizePercent is the share of new data that the group receives, relative to the other groups.
 	SizePercent uint32
+	// RebuildingSlots have been replaced, and their drives still receive the shards.
+	RebuildingSlots erasure.SlotSet
 }
 
 // The sizes of new groups differ, because slots move whole. With equal sizes and a mean of 4.1 slots
@@ -71,6 +75,8 @@ func (g *Group) computeSize() float64 { return float64(g.SizePercent) / 100 }
 type failureDomain struct {
 	eligibleBytes float64
 	slotCount     int // slots of the group under consideration; zero between calls
+	// largeRebuildCount is the sum of that of a machine's drives.
+	largeRebuildCount int
 }
 
 type driveState struct {
@@ -79,6 +85,8 @@ type driveState struct {
 	groups        []*Group
 	storedBytes   float64
 	totalSize     float64 // of groups
+	// The slots that are being rebuilt on the drive, and those among them of at least minSpreadSlotBytes.
+	rebuildCount, largeRebuildCount int
 	// jitter, in [0, 1), orders drives that have equal slot counts. It is redrawn after every
 	// assignment, so that two drives do not share all of their groups.
 	jitter  float64
@@ -163,6 +171,9 @@ func (l *Layout) addGroup(group Group) {
 	l.groups[group.ID] = added
 	for slot, driveID := range group.Drives {
 		l.assignSlot(added, slot, driveID)
+		if group.RebuildingSlots.Contains(slot) {
+			l.addRebuild(added, slot)
+		}
 	}
 }
 
@@ -268,28 +279,14 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 // prefers the drives with the lowest load. The error wraps ErrNoCandidate if no eligible drive in
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
-	return l.replaceSlot(groupID, slot, (*driveState).hasSpace)
-}
-
-// ReplaceSlotForRebuild is ReplaceSlot among the drives that keep the result of computeReserve free. If there
-// is none, it counts the reclaimable files of former slots as free space.
-func (l *Layout) ReplaceSlotForRebuild(groupID uint32, slot int, computeReserve func(capacityBytes uint64) uint64) (uint64, error) {
-	driveID, err := l.replaceSlot(groupID, slot, func(drive *driveState, byteCount uint64) bool {
-		return drive.hasSpace(byteCount + computeReserve(drive.CapacityBytes))
-	})
-	if err == nil {
-		return driveID, nil
-	}
-	return l.replaceSlot(groupID, slot, func(drive *driveState, byteCount uint64) bool {
-		return len(drive.FormerBytes) > 0 && drive.UsedBytes+byteCount+computeReserve(drive.CapacityBytes) <= drive.CapacityBytes+drive.ReclaimableBytes
-	})
-}
-
-func (l *Layout) replaceSlot(groupID uint32, slot int, hasSpace spaceCheck) (uint64, error) {
 	group := l.groups[groupID]
-	drive, _ := l.chooseDestination(group, slot, hasSpace, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
+	return l.replaceSlot(group, slot, group.newLoadCost(l.sites[slot%SiteCount].computeSlotReservation(reservedFill)), (*driveState).hasSpace)
+}
+
+func (l *Layout) replaceSlot(group *Group, slot int, computeCost func(*driveState) float64, hasSpace spaceCheck) (uint64, error) {
+	drive, _ := l.chooseDrive(group, slot, hasSpace, computeCost)
 	if drive == nil {
-		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
+		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, group.ID, slot%SiteCount, ErrNoCandidate)
 	}
 	l.assignSlot(group, slot, drive.ID)
 	return drive.ID, nil
@@ -297,7 +294,12 @@ func (l *Layout) replaceSlot(groupID uint32, slot int, hasSpace spaceCheck) (uin
 
 // chooseDestination returns the drive that has the lowest load after it receives the slot.
 func (l *Layout) chooseDestination(group *Group, slot int, hasSpace spaceCheck, reservedBytes float64) (*driveState, spreadPenalty) {
-	return l.chooseDrive(group, slot, hasSpace, func(drive *driveState) float64 {
-		return drive.computeLoad(reservedBytes, group.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
-	})
+	return l.chooseDrive(group, slot, hasSpace, group.newLoadCost(reservedBytes))
+}
+
+// newLoadCost returns a function that computes the load of a drive after it receives a slot of g.
+func (g *Group) newLoadCost(reservedBytes float64) func(*driveState) float64 {
+	return func(drive *driveState) float64 {
+		return drive.computeLoad(reservedBytes, g.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
+	}
 }

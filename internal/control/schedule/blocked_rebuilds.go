@@ -67,11 +67,11 @@ func countRepairableBytes(report *clusterpb.DriveReport) int64 {
 	return int64(report.AvailableBytes) - drive.ComputeDefaultReserve(int64(report.CapacityBytes), drive.ClassRepair)
 }
 
-// replaceSlotForRebuild chooses a drive on which the slot leaves the reserve of class free.
-func replaceSlotForRebuild(layout *placement.Layout, groupID uint32, slot int, class drive.Class) (uint64, error) {
-	return layout.ReplaceSlotForRebuild(groupID, slot, func(capacityBytes uint64) uint64 {
+// newReserveFunction returns a function that computes the space that class must leave free on a drive.
+func newReserveFunction(class drive.Class) func(capacityBytes uint64) uint64 {
+	return func(capacityBytes uint64) uint64 {
 		return uint64(drive.ComputeDefaultReserve(int64(capacityBytes), class))
-	})
+	}
 }
 
 // planRebuildMoves returns at most limit moves of the blocked slots. Unlike a replacement, a move keeps the shards
@@ -82,7 +82,7 @@ func planRebuildMoves(layout *placement.Layout, blocked []placement.Move, limit 
 		if len(moves) >= limit {
 			break
 		}
-		if destination, err := replaceSlotForRebuild(layout, move.Group, move.Slot, drive.ClassClient); err == nil {
+		if destination, err := layout.ReplaceSlotForRebuild(move.Group, move.Slot, newReserveFunction(drive.ClassClient)); err == nil {
 			move.Destination = destination
 			moves = append(moves, move)
 		}

@@ -51,6 +51,7 @@ func BuildLayout(o *Observation, includesMove func(groupID uint32) bool, random 
 		}
 		groups = append(groups, placement.Group{
 			ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize, SizePercent: getSizePercent(group),
+			RebuildingSlots: group.RebuildingSlots(),
 		})
 	}
 	return placement.NewLayout(drives, groups, random)

@@ -54,8 +54,8 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		group, next := candidate.group, candidate.group.CloneVT()
 		next.State = clusterpb.Group_ACTIVE
 		for slot := range candidate.lostSlots.All() {
-			// A site without a spare drive keeps the slot as it is; the health report says so.
-			if driveID, err := replaceSlotForRebuild(layout, group.Id, slot, drive.ClassRepair); err == nil {
+			// Without a candidate the slot stays as it is; the health report says so.
+			if driveID, err := layout.ReplaceLostSlot(group.Id, slot, newReserveFunction(drive.ClassRepair)); err == nil {
 				next.FormerDrives = append(next.FormerDrives, &clusterpb.FormerDrive{Slot: uint32(slot), DriveId: group.DriveIds[slot]})
 				next.DriveIds[slot], next.Move = driveID, nil
 				next.SetRebuildingSlots(next.RebuildingSlots().With(slot))
