@@ -6,6 +6,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
+// DefaultRebuildDeadlineMs is seven days. It also applies while the setting is zero.
+const DefaultRebuildDeadlineMs = 7 * 24 * 3600 * 1000
+
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() *clusterpb.Settings {
 	const day = 24 * time.Hour
@@ -17,6 +20,7 @@ func DefaultSettings() *clusterpb.Settings {
 		NodeDownTimeoutMs:        (5 * time.Second).Milliseconds(),
 		WriterLeaseMs:            (20 * time.Second).Milliseconds(),
 		RebuildDelayMs:           (15 * time.Minute).Milliseconds(),
+		RebuildDeadlineMs:        DefaultRebuildDeadlineMs,
 		ScrubBytesPerSecond:      8 << 20,
 		ScrubPeriodMs:            (14 * day).Milliseconds(),
 		AuditPeriodMs:            (30 * day).Milliseconds(),

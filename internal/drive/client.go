@@ -21,13 +21,32 @@ const maxSharedRequestBlocks = 160
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
 // default timeouts.
 type Client struct {
-	transport      *rpc.Transport
-	grant          *rpc.Grant // Released by the next transfer. May be nil.
-	prefersLatency bool
+	transport         *rpc.Transport
+	grant             *rpc.Grant // Released by the next transfer. May be nil.
+	prefersLatency    bool
+	margin            uint32
+	minBytesPerSecond uint64
 }
 
 // NewClient returns a client that calls through transport.
 func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
+
+// WithMargin returns a client for the rebuild of an extent with that margin. Links and drives serve lower margins first.
+func (c *Client) WithMargin(margin int) *Client {
+	modified := *c
+	modified.margin = uint32(max(margin, 0))
+	return &modified
+}
+
+// WithMinRate returns a client whose background transfers with each site keep that rate on a saturated link.
+func (c *Client) WithMinRate(bytesPerSecond uint64) *Client {
+	modified := *c
+	modified.minBytesPerSecond = bytesPerSecond
+	return &modified
+}
+
+// MinRate returns the argument of WithMinRate.
+func (c *Client) MinRate() uint64 { return c.minBytesPerSecond }
 
 // WithLatencyPreference returns a client whose appends are answered a fraction of a millisecond sooner, and cost
 // the storage node more processor time (journal/photo-put-regression.md).
@@ -44,19 +63,24 @@ func (c *Client) Scheduler() *rpc.Scheduler { return c.transport.Scheduler() }
 // With ClassClient they belong to a large object. The caller makes exactly one Append or read with the returned
 // client, and starts its timeout only now. The error is that of ctx.
 func (c *Client) WaitForLink(ctx context.Context, startTime time.Time, class Class, direction rpc.Direction, shard Shard, blockCount uint32) (*Client, error) {
-	if shard.NodeID == c.transport.NodeID() && class != ClassClient {
-		return c, nil // The link is not used, and the drive's scheduler limits the class.
-	}
-	grant, err := c.Scheduler().Acquire(ctx, rpc.Transfer{
-		Priority: class.LinkPriority(), Direction: direction, Site: erasure.SlotSite(shard.Slot),
-		ByteCount: int(blockCount) * BlockSize, Deadline: startTime.Add(class.computeLinkTimeout()),
-	})
+	grant, err := c.AcquireLink(ctx, startTime, class, direction, shard, int(blockCount)*BlockSize)
 	if err != nil {
 		return nil, err
 	}
 	scheduled := *c
 	scheduled.grant = grant
 	return &scheduled, nil
+}
+
+// AcquireLink is WaitForLink for another call to the node of shard. The caller ends the grant, which may be nil.
+func (c *Client) AcquireLink(ctx context.Context, startTime time.Time, class Class, direction rpc.Direction, shard Shard, byteCount int) (*rpc.Grant, error) {
+	if shard.NodeID == c.transport.NodeID() && class != ClassClient {
+		return nil, nil // The link is not used, and the drive's scheduler limits the class.
+	}
+	return c.Scheduler().Acquire(ctx, rpc.Transfer{
+		Priority: class.LinkPriority(), Direction: direction, Site: erasure.SlotSite(shard.Slot), NodeID: shard.NodeID,
+		ByteCount: byteCount, Deadline: startTime.Add(class.computeLinkTimeout(c.margin)), MinBytesPerSecond: c.minBytesPerSecond,
+	})
 }
 
 // SplitTransfer returns the block counts of the requests that transfer blockCount consecutive blocks.
@@ -153,7 +177,9 @@ func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firs
 
 // ContinueRepair is WriteRepair with the syncedEnd of Append.
 func (c *Client) ContinueRepair(ctx context.Context, class Class, shard Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload) error {
-	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, syncedEnd), blocks)
+	request := newShardRequest(class, shard, firstBlock, syncedEnd)
+	request.Margin = c.margin
+	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), request, blocks)
 	return annotateError(shard, err)
 }
 
@@ -235,6 +261,7 @@ func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstB
 
 func (c *Client) sendReadAvailable(ctx context.Context, shard Shard, request *drivepb.ShardRequest) (*buffer.Buffer, BlockStates, time.Duration, error) {
 	startTime, blockCount := time.Now(), request.BlockCount
+	request.Margin = c.margin
 	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, Class(request.Class).Lane(), request, rpc.Payload{})
 	c.grant.Release(decodeDriveTime(response), err)
 	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {

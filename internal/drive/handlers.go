@@ -53,6 +53,9 @@ func handleShardMethod[Response rpc.Message](
 		if err != nil {
 			return response, rpc.Payload{}, err
 		}
+		if request.Margin != 0 {
+			ctx = context.WithValue(ctx, marginKey{}, request.Margin)
+		}
 		return handler(ctx, call)
 	})
 }
@@ -110,6 +113,7 @@ func (s *Service) registerHandlers() {
 		return target.listShardFiles(request.GroupId)
 	})
 	s.registerTombstoneHandlers()
+	s.registerLinkProbe()
 	handleGroupMethod(s, listGroupsMethod, func(target *drive, _ *drivepb.GroupRequest) (*drivepb.GroupList, error) {
 		groupIDs, err := target.listGroups()
 		return &drivepb.GroupList{GroupIds: groupIDs}, err

@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,36 +13,48 @@ import (
 
 const (
 	maxClientOperations = 32
-	// maxBackgroundOperations applies to each background class while no higher class is active.
+	// maxBackgroundOperations applies to each background queue of a drive without clients.
 	maxBackgroundOperations = 4
 	maxWaitingOperations    = 4096
-	// activityWindow is how long a class counts as active after its last operation.
+	// activityWindow is how long a queue counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
-	// clientIdleTimeout is how long after a client operation the repair classes together, and each lower class, run only
-	// one operation each, so that the next client operation does not queue behind several at the device.
+	// clientIdleTimeout is how long after a client operation each background queue runs only one operation,
+	// so that the next client operation does not queue behind several at the device.
 	clientIdleTimeout = 10 * time.Second
+	// Repair may use spareTimePercent of the time without a client operation, averaged over utilizationPeriod.
+	spareTimePercent  = 80
+	utilizationPeriod = time.Second
+	// Behind active repair, the operations of another queue start yieldFactor times their duration apart, or at their deadline.
+	yieldFactor = 500
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second
 	slowOperationDuration = time.Second
 )
 
-// getWeight returns the mean number of running operations that the class may have for every hundred
-// of the higher classes.
+// getWeight returns the mean number of running operations that the class may have for every hundred of the clients.
 func (c Class) getWeight() int {
-	return [classCount]int{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3, ClassRepack: 10}[c]
+	return [classCount]int{
+		ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassMove: 15, ClassRepack: 10, ClassScrub: 3,
+	}[c]
 }
 
-// scheduler admits the I/O of one drive. Client operations never wait for other classes. While a higher
-// class is active, the concurrency of a background class is its weight times that of the higher
-// classes; a concurrency below one is one operation followed by a proportional pause. That gives it a
-// fixed share of any device at any load, without a model of the device's speed. Otherwise it is limited
-// only by maxBackgroundOperations and by the byte rate in the cluster settings.
+// scheduler admits the I/O of one drive. Client operations never wait for other classes. While clients are active,
+// the concurrency of a background class is its weight times theirs; a concurrency below one is one operation followed
+// by a proportional pause. That guarantees it a share of any device at any load, without a model of the device's speed.
+// Repair also gets most of the time that the clients leave. Without clients, a class is limited only by
+// maxBackgroundOperations and by the byte rate in the cluster settings.
+//
+// The repair classes share one queue, ordered by deadline and so by margin. Each other class has its own, which
+// yields almost entirely to repair.
 type scheduler struct {
 	source cluster.Source
 
-	mutex   sync.Mutex
-	classes [classCount]classState
-	// The last operations under each byte rate. Repair and repacking share one.
+	mutex  sync.Mutex
+	queues [classCount]operationQueue // See findQueue.
+	// clientUtilization is the recent share of time with a running client operation, as of utilizationTime.
+	clientUtilization float64
+	utilizationTime   time.Time
+	// The last operations under each byte rate. All classes but scrubbing share one.
 	lastRepair, lastScrub ratedOperation
 	timer                 *time.Timer
 	failure               error
@@ -57,14 +70,21 @@ type ratedOperation struct {
 	byteCount int
 }
 
-type classState struct {
+type operationQueue struct {
 	runningCount int
-	waiters      []*waiter
-	finishTime   time.Time // Of the last operation.
-	pauseEnd     time.Time
+	waiters      []*waiter // By deadline.
+	// Of the last operation.
+	startTime, finishTime time.Time
+	duration              time.Duration
+}
+
+func (q *operationQueue) isActive(now time.Time) bool {
+	return q.runningCount > 0 || len(q.waiters) > 0 || now.Sub(q.finishTime) < activityWindow
 }
 
 type waiter struct {
+	class       Class
+	deadline    time.Time
 	byteCount   int
 	result      chan error
 	readID      uint64 // Zero if cancelRead does not apply.
@@ -81,6 +101,16 @@ type grant struct {
 
 func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: source} }
 
+func (s *scheduler) findQueue(class Class) *operationQueue {
+	if class.isRepair() {
+		class = ClassRepair
+	}
+	return &s.queues[class]
+}
+
+// marginKey is the context key of a request's margin, as for Client.WithMargin.
+type marginKey struct{}
+
 // acquire waits until an operation may start. The caller must release the grant.
 func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (grant, error) {
 	return s.acquireForRead(ctx, class, byteCount, 0)
@@ -88,18 +118,23 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 
 // acquireForRead is acquire for an operation that cancelRead can identify by readID, unless that is zero.
 func (s *scheduler) acquireForRead(ctx context.Context, class Class, byteCount int, readID uint64) (grant, error) {
-	state, now := &s.classes[class], time.Now()
+	queue, now := s.findQueue(class), time.Now()
 	s.mutex.Lock()
 	err := s.failure
-	if err == nil && len(state.waiters) >= maxWaitingOperations {
-		err = fmt.Errorf("%w: %d operations of class %v are waiting", ErrBusy, len(state.waiters), class)
+	if err == nil && len(queue.waiters) >= maxWaitingOperations {
+		err = fmt.Errorf("%w: %d operations of class %v are waiting", ErrBusy, len(queue.waiters), class)
 	}
-	if err != nil || len(state.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
+	if err != nil || len(queue.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
 		s.mutex.Unlock()
 		return grant{class: class, startTime: now}, err
 	}
-	self := &waiter{byteCount: byteCount, result: make(chan error, 1), readID: readID}
-	state.waiters = append(state.waiters, self)
+	margin, _ := ctx.Value(marginKey{}).(uint32)
+	self := &waiter{class: class, deadline: now.Add(class.computeTimeout(margin)), byteCount: byteCount, result: make(chan error, 1), readID: readID}
+	index := len(queue.waiters)
+	for index > 0 && queue.waiters[index-1].deadline.After(self.deadline) {
+		index--
+	}
+	queue.waiters = slices.Insert(queue.waiters, index, self)
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
 
@@ -107,8 +142,8 @@ func (s *scheduler) acquireForRead(ctx context.Context, class Class, byteCount i
 	case err = <-self.result:
 	case <-ctx.Done():
 		s.mutex.Lock()
-		if index := slices.Index(state.waiters, self); index >= 0 {
-			state.waiters = slices.Delete(state.waiters, index, index+1)
+		if index := slices.Index(queue.waiters, self); index >= 0 {
+			queue.waiters = slices.Delete(queue.waiters, index, index+1)
 			self.result <- ctx.Err()
 		}
 		s.mutex.Unlock()
@@ -122,7 +157,7 @@ func (s *scheduler) acquireForRead(ctx context.Context, class Class, byteCount i
 func (s *scheduler) cancelRead(class Class, readID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, waiting := range s.classes[class].waiters {
+	for _, waiting := range s.findQueue(class).waiters {
 		if readID != 0 && waiting.readID == readID {
 			waiting.isCancelled, s.hasCancelledWaiter = true, true
 			return
@@ -135,8 +170,8 @@ func (s *scheduler) failCancelledWaitersLocked() {
 		return
 	}
 	s.hasCancelledWaiter = false
-	for class := range s.classes {
-		s.classes[class].waiters = slices.DeleteFunc(s.classes[class].waiters, func(waiting *waiter) bool {
+	for class := range s.queues {
+		s.queues[class].waiters = slices.DeleteFunc(s.queues[class].waiters, func(waiting *waiter) bool {
 			if waiting.isCancelled {
 				waiting.result <- ErrCancelled
 			}
@@ -146,32 +181,41 @@ func (s *scheduler) failCancelledWaitersLocked() {
 }
 
 func (s *scheduler) release(finished grant) {
-	state, now := &s.classes[finished.class], time.Now()
+	queue, now := s.findQueue(finished.class), time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state.runningCount--
+	s.updateUtilizationLocked(now)
+	queue.runningCount--
+	queue.duration = now.Sub(finished.startTime)
 	if !finished.isRecoveryWrite {
-		state.finishTime = now
+		queue.finishTime = now
 	}
 	s.failCancelledWaitersLocked()
 	s.finishedCount++
-	s.finishedDuration += now.Sub(finished.startTime)
-	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))
-	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-percent)/percent, maxPause))
+	s.finishedDuration += queue.duration
 	s.dispatchLocked(now)
 }
 
-// computeConcurrencyPercentLocked returns the class's permitted concurrency under contention, times 100.
-func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
-	runningCount := 0
-	for _, higher := range s.classes[:class] {
-		runningCount += higher.runningCount
+// updateUtilizationLocked precedes every change of the number of running client operations.
+func (s *scheduler) updateUtilizationLocked(now time.Time) {
+	if elapsed := now.Sub(s.utilizationTime); elapsed > 0 {
+		busy := float64(min(s.queues[ClassClient].runningCount, 1))
+		s.clientUtilization = busy + (s.clientUtilization-busy)*math.Exp(-float64(elapsed)/float64(utilizationPeriod))
+		s.utilizationTime = now
 	}
-	return class.getWeight() * max(runningCount, 1)
+}
+
+// computeConcurrencyPercentLocked returns the class's permitted concurrency beside clients, times 100.
+func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
+	percent := class.getWeight() * max(s.queues[ClassClient].runningCount, 1)
+	if class.isRepair() {
+		return max(percent, int(spareTimePercent*(1-s.clientUtilization)))
+	}
+	return percent
 }
 
 func (s *scheduler) hasRecentClientLocked(now time.Time) bool {
-	return now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
+	return now.Sub(s.queues[ClassClient].finishTime) < clientIdleTimeout
 }
 
 // untilRelease is the delay of an operation that can start only after another one has finished.
@@ -179,55 +223,62 @@ const untilRelease = time.Duration(1<<63 - 1)
 
 // tryStartLocked starts an operation and returns zero, or returns the delay until the next attempt.
 func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) time.Duration {
-	state := &s.classes[class]
+	queue := s.findQueue(class)
+	s.updateUtilizationLocked(now)
 	if class == ClassClient {
-		if state.runningCount >= maxClientOperations {
+		if queue.runningCount >= maxClientOperations {
 			return untilRelease
 		}
-		state.runningCount++
+		queue.runningCount++
 		return 0
 	}
-	isContended := slices.ContainsFunc(s.classes[:class], func(higher classState) bool {
-		return higher.runningCount > 0 || len(higher.waiters) > 0 || now.Sub(higher.finishTime) < activityWindow
-	})
 	settings := s.source.Map().Settings()
 	last, bytesPerSecond := &s.lastRepair, settings.RepairBytesPerSecond
 	if class == ClassScrub {
 		last, bytesPerSecond = &s.lastScrub, settings.ScrubBytesPerSecond
 	}
 	rateTime := last.startTime.Add(time.Duration(uint64(last.byteCount) * uint64(time.Second) / max(bytesPerSecond, 1)))
-	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
-	hasRecentClient := s.hasRecentClientLocked(now)
-	if isContended || hasRecentClient {
-		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
+	clients, maxRunningCount := &s.queues[ClassClient], maxBackgroundOperations
+	percent := s.computeConcurrencyPercentLocked(class)
+	var startTime time.Time
+	switch {
+	case !class.isRepair() && s.queues[ClassRepair].isActive(now):
+		maxRunningCount = 1
+		if len(queue.waiters) == 0 || now.Before(queue.waiters[0].deadline) {
+			startTime = queue.startTime.Add(yieldFactor * queue.duration)
+		}
+	case clients.runningCount > 0 || s.hasRecentClientLocked(now):
+		maxRunningCount = max(percent/100, 1)
 	}
-	if hasRecentClient && class < ClassScrub {
-		runningCount = s.classes[ClassRepairCritical].runningCount + s.classes[ClassRepairUrgent].runningCount + s.classes[ClassRepair].runningCount
+	pauseEnd := queue.finishTime.Add(min(queue.duration*time.Duration(100-percent)/time.Duration(percent), maxPause))
+	if clients.isActive(now) && pauseEnd.After(startTime) {
+		startTime = pauseEnd
 	}
 	switch {
-	case runningCount >= maxRunningCount:
+	case queue.runningCount >= maxRunningCount:
 		return untilRelease
-	case isContended && now.Before(state.pauseEnd):
-		return min(state.pauseEnd.Sub(now), activityWindow)
+	case now.Before(startTime):
+		return min(startTime.Sub(now), activityWindow)
 	case bytesPerSecond > 0 && now.Before(rateTime):
 		return min(rateTime.Sub(now), time.Second) // The setting may change.
 	}
 	if bytesPerSecond > 0 {
 		*last = ratedOperation{now, byteCount}
 	}
-	state.runningCount++
+	queue.runningCount++
+	queue.startTime = now
 	return 0
 }
 
 func (s *scheduler) dispatchLocked(now time.Time) {
 	nextDelay := untilRelease
-	for class := range classCount {
-		for state := &s.classes[class]; len(state.waiters) > 0; state.waiters = state.waiters[1:] {
-			if delay := s.tryStartLocked(class, state.waiters[0].byteCount, now); delay > 0 {
+	for index := range s.queues {
+		for queue := &s.queues[index]; len(queue.waiters) > 0; queue.waiters = queue.waiters[1:] {
+			if delay := s.tryStartLocked(queue.waiters[0].class, queue.waiters[0].byteCount, now); delay > 0 {
 				nextDelay = min(nextDelay, delay)
 				break
 			}
-			state.waiters[0].result <- nil
+			queue.waiters[0].result <- nil
 		}
 	}
 	switch {
@@ -255,7 +306,7 @@ func (s *scheduler) checkProgress() (isStalled, isSlow bool) {
 }
 
 func (s *scheduler) isBusyLocked() bool {
-	return slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+	return slices.ContainsFunc(s.queues[:], func(state operationQueue) bool { return state.runningCount > 0 })
 }
 
 func (s *scheduler) isBusy() bool {
@@ -272,10 +323,10 @@ func (s *scheduler) close(failure error) {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
-	for class := range s.classes {
-		for _, waiting := range s.classes[class].waiters {
+	for class := range s.queues {
+		for _, waiting := range s.queues[class].waiters {
 			waiting.result <- failure
 		}
-		s.classes[class].waiters = nil
+		s.queues[class].waiters = nil
 	}
 }

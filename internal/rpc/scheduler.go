@@ -39,6 +39,9 @@ type Transfer struct {
 	ByteCount int
 	// Deadline orders the waiting transfers. From then on, a large transfer may also use the guaranteed share.
 	Deadline time.Time
+	// NodeID is the peer of a background transfer, and MinBytesPerSecond its rate with Site on a saturated link.
+	NodeID            uint32
+	MinBytesPerSecond uint64
 }
 
 // windowLimits are the parameters of a window. journal/link-scheduler.md has the measurements behind them.
@@ -73,6 +76,8 @@ const (
 // base latency, and shrinks otherwise. It thus finds the capacity that higher priorities leave at any bottleneck,
 // without a configured bandwidth. Background work has the lowest target, so it yields to large objects too.
 // One sample changes a window by at most half of its bytes, so a minority of slow machines does not close it.
+//
+// Background transfers also have a rate for each site (siteRate).
 //
 // No class starves. Every window has a minimum, and late large transfers may carry as many bytes as small objects.
 type Scheduler struct {
@@ -212,6 +217,8 @@ type transferQueue struct {
 	averageLatency time.Duration
 	limitedTime    time.Time // When a transfer last had to wait.
 	expiryTimer    *time.Timer
+	probe          Probe // Nil unless siteRates apply.
+	siteRates      map[int]*siteRate
 }
 
 func (q *transferQueue) selectLimits() windowLimits {
@@ -238,7 +245,12 @@ func (q *transferQueue) dispatchLocked() {
 		q.removeInFlightLocked(0)
 	}
 	for len(q.waiting) > 0 {
-		next := q.waiting[0]
+		index, delay := q.findStartableLocked(now)
+		if index < 0 {
+			q.scheduleDispatchLocked(delay)
+			return
+		}
+		next := q.waiting[index]
 		if q.inFlightBytes >= q.windowBytes {
 			q.limitedTime = now
 			if q.creditBytes <= 0 || now.Before(next.transfer.Deadline) {
@@ -247,7 +259,8 @@ func (q *transferQueue) dispatchLocked() {
 			}
 			q.creditBytes -= next.transfer.ByteCount
 		}
-		q.waiting = slices.Delete(q.waiting, 0, 1)
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+		q.recordStartLocked(next.transfer)
 		next.startTime = now
 		next.precedingBytes = q.inFlightBytes
 		q.inFlight = append(q.inFlight, next)

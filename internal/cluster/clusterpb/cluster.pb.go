@@ -1085,6 +1085,7 @@ type Settings struct {
 	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
 	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
+	RebuildDeadlineMs        int64                  `protobuf:"varint,70,opt,name=rebuild_deadline_ms,json=rebuildDeadlineMs,proto3" json:"rebuild_deadline_ms,omitempty"`                      // Time within which a slot is rebuilt on saturated links. Zero only before cluster version 6.
 	ErasurePeriodMs          int64                  `protobuf:"varint,50,opt,name=erasure_period_ms,json=erasurePeriodMs,proto3" json:"erasure_period_ms,omitempty"`                            // Greatest time for which drives hold a deleted object. Zero only before cluster version 4.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
@@ -1284,6 +1285,13 @@ func (x *Settings) GetCheckpointPeriodMs() int64 {
 func (x *Settings) GetRepackGroupWidth() uint32 {
 	if x != nil {
 		return x.RepackGroupWidth
+	}
+	return 0
+}
+
+func (x *Settings) GetRebuildDeadlineMs() int64 {
+	if x != nil {
+		return x.RebuildDeadlineMs
 	}
 	return 0
 }
@@ -3965,7 +3973,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x98\t\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc8\t\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -3992,7 +4000,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x12\"\n" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
-	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
+	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +
+	"\x13rebuild_deadline_ms\x18F \x01(\x03R\x11rebuildDeadlineMs\x12*\n" +
 	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xa6\x06\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +

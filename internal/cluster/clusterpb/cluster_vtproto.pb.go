@@ -252,6 +252,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepackAgeMs = m.RepackAgeMs
 	r.CheckpointPeriodMs = m.CheckpointPeriodMs
 	r.RepackGroupWidth = m.RepackGroupWidth
+	r.RebuildDeadlineMs = m.RebuildDeadlineMs
 	r.ErasurePeriodMs = m.ErasurePeriodMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1432,6 +1433,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.ErasurePeriodMs != that.ErasurePeriodMs {
+		return false
+	}
+	if this.RebuildDeadlineMs != that.RebuildDeadlineMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3262,6 +3266,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RebuildDeadlineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildDeadlineMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ErasurePeriodMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasurePeriodMs))
@@ -6054,6 +6065,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.ErasurePeriodMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasurePeriodMs))
+	}
+	if m.RebuildDeadlineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildDeadlineMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9051,6 +9065,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ErasurePeriodMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildDeadlineMs", wireType)
+			}
+			m.RebuildDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildDeadlineMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

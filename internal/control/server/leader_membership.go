@@ -50,6 +50,9 @@ func (l *leader) runMembership(ctx context.Context) {
 			header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
 		}
 		cluster.ApplyMissingDefaults(header.Settings)
+		if header.Settings.RebuildDeadlineMs == 0 && observation.Map.Supports(release.BackgroundOrder) {
+			header.Settings.RebuildDeadlineMs = cluster.DefaultRebuildDeadlineMs
+		}
 		header.ClockHistory = l.timeSource.updateTime(observation.Map, !header.EqualVT(current))
 		if !header.EqualVT(current) {
 			change.Header = header

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -138,4 +139,27 @@ func appendUnits(filesystem FS, name string, count int, unitBytes, aheadBytes in
 		}
 	}
 	return nil
+}
+
+func TestConcurrentWritesShareACommitOfTheThrottledJournal(t *testing.T) {
+	const seekTime = 8 * time.Millisecond
+	for fileCount, expectedSeekCount := range map[int]int{1: 3, 4: 6} {
+		synctest.Test(t, func(t *testing.T) {
+			throttled := NewThrottled(NewMemory("drive", 1))
+			throttled.SetSpeed(Speed{SeekTime: seekTime, JournalSeekCount: 2})
+			startTime := time.Now()
+			var writers sync.WaitGroup
+			for index := range fileCount {
+				writers.Go(func() {
+					if err := appendUnits(throttled, fmt.Sprint(index), 1, 4096, 0); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			writers.Wait()
+			if actual, expected := time.Since(startTime), time.Duration(expectedSeekCount)*seekTime; actual != expected {
+				t.Errorf("writes to %d files took %v, expected %v", fileCount, actual, expected)
+			}
+		})
+	}
 }

@@ -12,6 +12,9 @@ import (
 type Speed struct {
 	// SeekTime is the cost of each read and each sync.
 	SeekTime time.Duration
+	// JournalSeekCount is the number of further seeks of a write, with which the filesystem records that its
+	// blocks are now written: 1 on XFS, and 2 on ext4 (journal/hard-disks.md). Concurrent writes share them.
+	JournalSeekCount int
 	// BytesPerSecond limits reads and writes; zero is unlimited.
 	BytesPerSecond int64
 }
@@ -24,9 +27,10 @@ type Throttled struct {
 	FS
 	isFull atomic.Bool
 
-	mutex     sync.Mutex
-	speed     Speed
-	busyUntil time.Time
+	mutex         sync.Mutex
+	speed         Speed
+	busyUntil     time.Time
+	commitEndTime time.Time // Of the last queued commit of the journal.
 	// speedChanged is closed when speed is replaced.
 	speedChanged chan struct{}
 	// cachedRanges models the page cache: a repeated read in ModeReadCached costs nothing.
@@ -50,6 +54,7 @@ func (t *Throttled) SetSpeed(speed Speed) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.speed, t.busyUntil, t.cachedRanges = speed, time.Time{}, map[fileRange]bool{}
+	t.commitEndTime = time.Time{}
 	if t.speedChanged != nil {
 		close(t.speedChanged)
 	}
@@ -79,17 +84,40 @@ func (t *Throttled) waitForDisk(seekCount, byteCount int) {
 	if t.speed.BytesPerSecond > 0 {
 		duration += time.Duration(int64(byteCount) * int64(time.Second) / t.speed.BytesPerSecond)
 	}
-	if duration > 0 {
-		now := time.Now()
-		duration += max(0, t.busyUntil.Sub(now))
-		t.busyUntil = now.Add(duration)
-	}
+	endTime := t.occupyLocked(duration)
 	speedChanged := t.speedChanged
 	t.mutex.Unlock()
-	if duration > 0 {
+	waitUntil(endTime, speedChanged)
+}
+
+// waitForJournal joins the queued commit of the journal, unless that has started.
+func (t *Throttled) waitForJournal() {
+	t.mutex.Lock()
+	duration := time.Duration(t.speed.JournalSeekCount) * t.speed.SeekTime
+	if time.Until(t.commitEndTime) < duration {
+		t.commitEndTime = t.occupyLocked(duration)
+	}
+	endTime := t.commitEndTime
+	speedChanged := t.speedChanged
+	t.mutex.Unlock()
+	waitUntil(endTime, speedChanged)
+}
+
+// occupyLocked queues an operation, and returns its end, or the zero time if it takes none.
+func (t *Throttled) occupyLocked(duration time.Duration) time.Time {
+	if duration <= 0 {
+		return time.Time{}
+	}
+	now := time.Now()
+	t.busyUntil = now.Add(duration + max(0, t.busyUntil.Sub(now)))
+	return t.busyUntil
+}
+
+func waitUntil(endTime time.Time, canceled <-chan struct{}) {
+	if duration := time.Until(endTime); duration > 0 {
 		select {
 		case <-time.After(duration):
-		case <-speedChanged:
+		case <-canceled:
 		}
 	}
 }
@@ -146,6 +174,7 @@ func (f *throttledFile) WriteAt(parts [][]byte, offset int64) error {
 	// The sync follows the data as a request of its own, so other operations can come between them.
 	f.owner.waitForDisk(0, byteCount)
 	f.owner.waitForDisk(1, 0)
+	f.owner.waitForJournal()
 	f.isSynced = true
 	return f.File.WriteAt(parts, offset)
 }

@@ -34,6 +34,7 @@ type ShardRequest struct {
 	PrefersLatency  bool                   `protobuf:"varint,8,opt,name=prefers_latency,json=prefersLatency,proto3" json:"prefers_latency,omitempty"`      // Of an append: the node may spend processor time to answer sooner.
 	IsExtentDeleted bool                   `protobuf:"varint,9,opt,name=is_extent_deleted,json=isExtentDeleted,proto3" json:"is_extent_deleted,omitempty"` // Of a trim: later writes to the extent are refused.
 	ReadId          uint64                 `protobuf:"fixed64,10,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`                            // Of a read that its sender may cancel, and of that cancellation. It is random.
+	Margin          uint32                 `protobuf:"varint,11,opt,name=margin,proto3" json:"margin,omitempty"`                                           // Of the extent that a repair class rebuilds. Lower margins are served first.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -134,6 +135,13 @@ func (x *ShardRequest) GetIsExtentDeleted() bool {
 func (x *ShardRequest) GetReadId() uint64 {
 	if x != nil {
 		return x.ReadId
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetMargin() uint32 {
+	if x != nil {
+		return x.Margin
 	}
 	return 0
 }
@@ -464,7 +472,7 @@ var File_internal_drive_drivepb_drive_proto protoreflect.FileDescriptor
 
 const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xc0\x02\n" +
+	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xd8\x02\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x12\n" +
@@ -480,7 +488,8 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\x0fprefers_latency\x18\b \x01(\bR\x0eprefersLatency\x12*\n" +
 	"\x11is_extent_deleted\x18\t \x01(\bR\x0fisExtentDeleted\x12\x17\n" +
 	"\aread_id\x18\n" +
-	" \x01(\x06R\x06readId\"I\n" +
+	" \x01(\x06R\x06readId\x12\x16\n" +
+	"\x06margin\x18\v \x01(\rR\x06margin\"I\n" +
 	"\vBlockStates\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\"\n" +
 	"\rdrive_time_us\x18\x02 \x01(\x04R\vdriveTimeUs\"-\n" +

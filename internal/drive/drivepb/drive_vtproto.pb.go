@@ -35,6 +35,7 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.PrefersLatency = m.PrefersLatency
 	r.IsExtentDeleted = m.IsExtentDeleted
 	r.ReadId = m.ReadId
+	r.Margin = m.Margin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -207,6 +208,9 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 		return false
 	}
 	if this.ReadId != that.ReadId {
+		return false
+	}
+	if this.Margin != that.Margin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -409,6 +413,11 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Margin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ReadId != 0 {
 		i -= 8
@@ -810,6 +819,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.ReadId != 0 {
 		n += 9
 	}
+	if m.Margin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Margin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1115,6 +1127,25 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Margin", wireType)
+			}
+			m.Margin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Margin |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

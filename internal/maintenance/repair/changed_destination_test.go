@@ -47,6 +47,7 @@ func TestDamageReportedDuringRebuildIsRepaired(t *testing.T) {
 		runWithCluster(t, 12, 1, func(f *fixture) {
 			stored := f.writeExtent(1, true, 100_000, 100_000)
 			f.replaceSlots(1, 0, 3)
+			f.cutOffSite(2)
 			resume := f.pauseAt(PointBeforeRecord)
 			f.corruptBlock(stored, slot, 1)
 			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slot))

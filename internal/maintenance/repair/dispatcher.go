@@ -37,6 +37,10 @@ type dispatcher struct {
 	failures     map[uint64]failure
 	results      chan taskResult
 	nextPollTime time.Time
+	backlogs     slotBacklogs
+	// polledVersion is that of the map at the last poll, which covered polledGroupIDs.
+	polledVersion  uint64
+	polledGroupIDs []uint32
 }
 
 type runningTask struct {
@@ -93,16 +97,22 @@ func newDispatcher(service *Service) *dispatcher {
 func (d *dispatcher) run(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
+	mapChanged := d.service.config.Source.MapChanged()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case result := <-d.results:
 			d.finishTask(ctx, result)
+		case <-mapChanged:
+			mapChanged = d.service.config.Source.MapChanged()
+			if now := time.Now(); !now.Before(d.nextPollTime) && d.hasNewWork() {
+				d.refreshRows(ctx, now)
+				d.planQueue()
+			}
 		case now := <-ticker.C:
 			if !now.Before(d.nextPollTime) {
-				d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
-				d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
+				d.refreshRows(ctx, now)
 			}
 			d.cancelOfflineTasks()
 			d.planQueue()
@@ -111,9 +121,25 @@ func (d *dispatcher) run(ctx context.Context) {
 	}
 }
 
+// hasNewWork reports whether a maintained group with a rebuilding slot or a move has changed since the last poll, or has
+// come from another maintainer. Neither waits for the next tick: the extents may be the weakest, and few moves run at once.
+func (d *dispatcher) hasNewWork() bool {
+	clusterMap := d.service.config.Source.Map()
+	return slices.ContainsFunc(d.service.listGroupsToPoll(clusterMap), func(groupID uint32) bool {
+		group := clusterMap.Groups[groupID]
+		return hasSlotWork(group) && (group.ModifiedVersion > d.polledVersion || !slices.Contains(d.polledGroupIDs, groupID))
+	})
+}
+
+func (d *dispatcher) refreshRows(ctx context.Context, now time.Time) {
+	d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
+	d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
+}
+
 func (d *dispatcher) poll(ctx context.Context) error {
 	clusterMap := d.service.config.Source.Map()
 	groupIDs := d.service.listGroupsToPoll(clusterMap)
+	d.polledVersion, d.polledGroupIDs = clusterMap.Version, slices.Clone(groupIDs)
 	degraded, err := d.service.listExtents(ctx, groupIDs, cluster.DegradedExtents)
 	if err != nil {
 		return err
@@ -127,6 +153,7 @@ func (d *dispatcher) poll(ctx context.Context) error {
 	for _, row := range append(degraded, uncopied...) {
 		d.rows[row.Id] = row
 	}
+	d.backlogs = d.backlogs.updateBacklogs(d.rows)
 	maps.DeleteFunc(d.failures, func(extentID uint64, _ failure) bool { return d.rows[extentID] == nil })
 	return nil
 }
@@ -172,6 +199,7 @@ func (d *dispatcher) startTasks(ctx context.Context) {
 		if len(d.running) >= maxRunningTasks || d.driveTasks[next.destination.DriveID] >= maxTasksPerDrive {
 			return false
 		}
+		next.minBytesPerSecond = d.backlogs.computeMinRate(next, d.service.config.Source.Map().Settings())
 		ctx, cancel := context.WithCancel(ctx)
 		d.running[next.row.Id] = runningTask{next.destination.DriveID, cancel}
 		d.driveTasks[next.destination.DriveID]++

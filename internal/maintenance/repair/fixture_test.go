@@ -91,7 +91,10 @@ func (f *fixture) pauseAt(point fault.Point) (resume func()) {
 	hook := fault.Hook(func(actual fault.Point) {
 		if actual == point && !isTaken.Swap(true) {
 			close(reached)
-			<-resumed
+			select {
+			case <-resumed:
+			case <-f.Context().Done():
+			}
 		}
 	})
 	f.hook.Store(&hook)

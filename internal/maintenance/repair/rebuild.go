@@ -23,7 +23,7 @@ const timeSlice = 3 * time.Second
 
 // rebuild completes one shard file on a drive of this node. It takes each unit from the cheapest version
 // that passes verification: the file itself, which makes it resumable; the slot's present drive, during
-// a move; partial sums; and finally the valid blocks of all slots.
+// a move; the triple or partial sums; and finally the valid blocks of all slots.
 type rebuild struct {
 	*target
 	destination drive.Shard
@@ -35,6 +35,7 @@ type rebuild struct {
 	existing, copied, decoded                unitReader
 	sources, failedSources, suspectedSources erasure.SlotSet
 	secondaries                              []*secondaryShard
+	hasRelayFailed                           bool
 
 	// pending holds verified units that start at pendingBlock and are not written yet.
 	pending      *buffer.Buffer
@@ -44,6 +45,9 @@ type rebuild struct {
 }
 
 func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRequest) (*repairpb.RebuildResponse, error) {
+	if slotRate := request.Target.GetMinBytesPerSecond(); slotRate > 0 {
+		request.Target.MinBytesPerSecond = s.slotRates.recordRate(slotID{cluster.ExtentGroupID(request.Target.ExtentId), int(request.Target.Slot)}, slotRate)
+	}
 	t, err := s.parseTarget(request.Target)
 	if err != nil {
 		return nil, err
@@ -76,7 +80,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if source := t.locateShard(t.slot); responsive.Contains(t.slot) && source != r.destination {
 		r.copied = r.newFileReader(source, r.blockCount)
 	}
-	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
+	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindows}
 	defer r.releaseBuffers()
 	r.startSecondaries(ctx, request.SecondarySlots(), request.GroupGeneration, request.FirstBlock)
 	if err := r.rebuildUnits(ctx, request.FirstBlock); err != nil {
@@ -115,7 +119,7 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 	reader.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
 		if failure == nil {
 			var latency time.Duration
-			states, latency, failure = r.service.readBlocks(ctx, r.class, shard, firstBlock, blocks)
+			states, latency, failure = readBlocks(ctx, r.drives, r.class, shard, firstBlock, blocks)
 			if shard != r.destination {
 				r.service.latencies.recordLatency(shard.DriveID, latency)
 			}
@@ -166,6 +170,10 @@ func (r *rebuild) canEndSlice(firstPosition, position uint32) bool {
 
 // recoverUnit returns the verified unit at position, or nil if it is undecodable, and the next position.
 func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uint32, error) {
+	r.decoded.windowCount = 1
+	if position >= r.existing.endBlock && r.copied.endBlock == 0 { // A gap within a file is usually short.
+		r.decoded.windowCount = r.countConcurrentWindows()
+	}
 	// A reader reads ahead only as far as the cheaper ones are known to lack blocks.
 	gapEnd := r.existing.findGapEnd(position, r.blockCount)
 	for _, reader := range []*unitReader{&r.copied, &r.decoded} {
@@ -248,7 +256,7 @@ func (r *rebuild) writePending(ctx context.Context) error {
 
 func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock, syncedEnd uint32, units rpc.Payload) error {
 	r.service.config.Hook.Reach(PointBeforeWrite)
-	if err := r.service.drives.ContinueRepair(ctx, r.class, shard, firstBlock, syncedEnd, units); err != nil {
+	if err := r.drives.ContinueRepair(ctx, r.class, shard, firstBlock, syncedEnd, units); err != nil {
 		return err
 	}
 	r.service.metrics.writtenBytes.Add(float64(len(units.Bytes)))
@@ -268,15 +276,11 @@ func (r *rebuild) releaseBuffers() {
 }
 
 func (r *rebuild) findReachableSlots() (reachable erasure.SlotSet) {
+	nodes := r.service.config.Source.Map().Nodes // It may be newer than the request.
 	for slot := range r.online.All() {
-		if r.service.drives.IsReachable(r.NodeIds[slot]) {
+		if r.service.drives.IsReachable(r.NodeIds[slot]) && !nodes[r.NodeIds[slot]].GetDown() {
 			reachable = reachable.With(slot)
 		}
 	}
 	return reachable
-}
-
-// countInterSiteBytes records that each of slots sent byteCount bytes to this node.
-func (r *rebuild) countInterSiteBytes(slots erasure.SlotSet, byteCount int) {
-	r.service.metrics.interSiteBytes.Add(float64(slots.OutsideSite(erasure.SlotSite(r.slot)).Count() * byteCount))
 }

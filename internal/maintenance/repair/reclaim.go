@@ -143,7 +143,7 @@ func (s *Service) verifySuccessor(ctx context.Context, state cluster.DeletionSta
 	units := unitReader{extentID: stale.ExtentID, slot: stale.Slot, endBlock: blockCount}
 	defer units.discard()
 	units.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
-		states, _, readErr = s.readBlocks(ctx, drive.ClassRepair, successor, firstBlock, blocks)
+		states, _, readErr = readBlocks(ctx, s.drives, drive.ClassRepair, successor, firstBlock, blocks)
 		return states, readErr
 	}
 	isComplete = true

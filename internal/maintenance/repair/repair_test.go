@@ -15,32 +15,49 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
-func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
+func TestReplacedSlotsAreRebuiltFromTheirTriples(t *testing.T) {
 	for _, width := range []int{6, 12, 36, 144} {
 		t.Run(fmt.Sprint(erasure.DefaultGeometry(width)), func(t *testing.T) {
 			runWithCluster(t, width, 1, func(f *fixture) {
 				stored := f.writeExtent(1, true, 1_100_000, 3_000_000, 4_000_000, 2_000_000, 2_500_000)
 				f.replaceSlots(1, 0, width-1)
+				readCount := countShardReads(f.Nodes)
+				f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+				windowCount := int64(stored.BlockCount+windowBlocks-1) / windowBlocks
+				if expected := 2 * 2 * windowCount; readCount.Load() != expected {
+					f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
+				}
 				f.requireRestored(stored, erasure.SlotSet{})
 				written, interSite := f.sumBytes()
-				if expected := 2 * len(stored.shards[0]); written != expected || interSite > expected*3/2 || width > 6 && interSite != expected {
-					f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, expected)
+				if expected := 2 * len(stored.shards[0]); written != expected || interSite != 2*expected {
+					f.Errorf("%d bytes written and %d between sites, expected %d and twice that", written, interSite, expected)
 				}
 			})
 		})
 	}
 }
 
-func TestTripleIsUsedOnlyIfItNeedsNoMoreTransfers(t *testing.T) {
+func TestBrokenTripleNeedsOneInterSiteTransfer(t *testing.T) {
 	geometry := erasure.DefaultGeometry(36)
-	if sources := selectSources(geometry, 0, geometry.Slots().OutsideSite(0), func([]int) {}); sources != erasure.SlotSetOf(1, 2) {
-		t.Errorf("the first slot of a lost site has sources %v, expected its triple", sources)
+	if sources := selectSources(geometry, 0, geometry.Slots().Without(0).Without(1), func([]int) {}); sources.InSite(1).IsEmpty() == sources.InSite(2).IsEmpty() {
+		t.Errorf("sources are %v, expected exactly one other site", sources)
 	}
-	if sources := selectSources(geometry, 0, geometry.Slots().Without(0), func([]int) {}); sources.InSite(1).IsEmpty() == sources.InSite(2).IsEmpty() {
-		t.Errorf("a single slot has sources %v, expected exactly one other site", sources)
-	}
+}
+
+func TestSlotWithWholeTripleIsRebuiltFirst(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		row := f.getRow(f.writeExtent(1, true, 1000)).CloneVT()
+		row.SetMissingSlots(erasure.SlotSetOf(0, 1, 6))
+		for range 3 {
+			row.Id++
+			if planned := planTask(f.Source.Map(), row, 0); planned.slot != 6 || !planned.secondarySlots.IsEmpty() {
+				f.Errorf("the task has slot %d and secondary slots %v, expected slot 6 alone", planned.slot, planned.secondarySlots)
+			}
+		}
+	})
 }
 
 func TestTwoSiteShardIsCopiedFromItsMirror(t *testing.T) {
@@ -69,7 +86,7 @@ func TestEndOfTimeSliceCostsNoFurtherRead(t *testing.T) {
 		f.requireRestored(stored, erasure.SlotSet{})
 		// Each window repeats less than a unit of the previous one.
 		windowCount := stored.BlockCount/(windowBlocks-stored.stripes[0].UnitBlockCount) + 1
-		if limit := 6 * int64(windowCount); readCount.Load() > limit {
+		if limit := 2 * int64(windowCount); readCount.Load() > limit {
 			f.Errorf("the rebuild of %d blocks made %d reads, expected at most %d", stored.BlockCount, readCount.Load(), limit)
 		}
 	})
@@ -103,8 +120,8 @@ func TestLostSiteIsRebuiltWithinInterSiteBudget(t *testing.T) {
 		stored := f.writeExtent(1, true, 300_000)
 		f.replaceSlots(1, slices.Collect(erasure.AllSlots(36).InSite(2).All())...)
 		f.requireRestored(stored, erasure.SlotSet{})
-		if written, interSite := f.sumBytes(); interSite > written*3/2 {
-			f.Errorf("%d bytes between sites for %d written, expected at most 1.5 times", interSite, written)
+		if written, interSite := f.sumBytes(); interSite != 2*written {
+			f.Errorf("%d bytes between sites for %d written, expected twice as many", interSite, written)
 		}
 	})
 }
@@ -127,8 +144,8 @@ func TestBackfillWritesOnlyDamagedUnitsWithinSeconds(t *testing.T) {
 		start := time.Now()
 		f.requireRestored(stored, erasure.SlotSet{})
 		expected := int(stored.stripes[1].UnitBlockCount+stored.stripes[3].UnitBlockCount) * drive.BlockSize
-		if written, interSite := f.sumBytes(); written != expected || interSite != expected || time.Since(start) > 3*time.Second {
-			f.Errorf("%d bytes written and %d between sites in %v, expected %d within 3s", written, interSite, time.Since(start), expected)
+		if written, interSite := f.sumBytes(); written != expected || interSite != 2*expected || time.Since(start) > 3*time.Second {
+			f.Errorf("%d bytes written and %d between sites in %v, expected %d and twice that within 3s", written, interSite, time.Since(start), expected)
 		}
 	})
 }
@@ -156,14 +173,20 @@ func TestRebuildResumesAfterPowerLossOfDestination(t *testing.T) {
 }
 
 func TestWrongSourceWithValidTrailersIsNotPropagated(t *testing.T) {
-	runWithCluster(t, 12, 1, func(f *fixture) {
-		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
-		// Every choice of six sources in two sites includes one of these slots.
-		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2)
-		f.falsifyBlock(stored, 6, stored.stripes[1].StripeBlock+1)
-		f.replaceSlots(1, 0)
-		f.requireRestored(stored, erasure.SlotSet{})
-	})
+	// Without the third site, every choice of six sources includes slot 3 or 6.
+	for _, wrongSlots := range [][]int{{1}, {3, 6}} {
+		runWithCluster(t, 12, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
+			for index, slot := range wrongSlots {
+				f.falsifyBlock(stored, slot, stored.stripes[1].StripeBlock+2-uint32(index))
+			}
+			f.replaceSlots(1, 0)
+			if len(wrongSlots) > 1 {
+				f.cutOffSite(2)
+			}
+			f.requireRestored(stored, erasure.SlotSet{})
+		})
+	}
 }
 
 func TestDamageInEverySlotAtDifferentBlocksIsRepaired(t *testing.T) {
@@ -217,7 +240,7 @@ func TestLowestMarginIsRepairedFirst(t *testing.T) {
 
 func TestRunningRebuildGainsPriorityDuringSiteOutage(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
-		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 8)...)
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 20)...)
 		f.replaceSlots(1, 0)
 		for _, node := range f.Nodes {
 			node.Throttled.SetSpeed(drivefs.Speed{BytesPerSecond: 1 << 19})
@@ -235,6 +258,70 @@ func TestRunningRebuildGainsPriorityDuringSiteOutage(t *testing.T) {
 		f.requireRestored(stored, erasure.SlotSet{})
 		if written, _ := f.sumBytes(); drive.Class(latestClass.Load()) != drive.ClassRepairCritical || written != len(stored.shards[0]) {
 			f.Errorf("continued in class %v and wrote %d bytes, expected critical repair and %d", drive.Class(latestClass.Load()), written, len(stored.shards[0]))
+		}
+	})
+}
+
+func TestPartialSumsHaveMarginOfOutageBeforeControlNotices(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 50_000)
+		var highestPriority atomic.Int32
+		for _, node := range f.Nodes {
+			if f.Source.Map().Nodes[node.ID].Site == 2 {
+				f.Network.Isolate(node.ID)
+			}
+			partialSumMethod.HandleWithPayload(node.Transport, func(ctx context.Context, request *repairpb.PartialSumRequest, payload rpc.Payload) (*repairpb.PartialSumResponse, rpc.Payload, error) {
+				highestPriority.Store(max(highestPriority.Load(), request.Target.Priority))
+				return f.services[node.ID].handlePartialSum(ctx, request, payload)
+			})
+		}
+		f.replaceSlots(1, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
+		expected := erasure.Geometry(stored.Geometry).Margin(erasure.AllSlots(12).OutsideSite(2).Without(0))
+		if actual := int(highestPriority.Load()); actual != expected {
+			f.Errorf("a partial sum has priority %d, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestNewMaintainerStartsRebuildBeforeItsNextPoll(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		startTime := time.Now()
+		stored := f.writeExtent(1, true, 50_000)
+		clusterMap := f.Source.Map()
+		maintainer := clusterMap.Nodes[clusterMap.GroupMaintainer(clusterMap.Groups[1])]
+		f.services[maintainer.Id].Close()
+		f.replaceSlots(1, 0)
+		f.modifyGroup(1, func(group *clusterpb.Group) { group.SetRebuildingSlots(erasure.SlotSetOf(0)) })
+		time.Sleep(time.Until(startTime.Add(2*pollInterval + time.Millisecond)))
+		f.cutOffSite(maintainer.Site)
+		time.Sleep(pollInterval / 2)
+		if missing := f.getRow(stored).MissingSlots(); !missing.IsEmpty() {
+			f.Errorf("slots %v are missing %v after the change of the maintainer, expected none", missing, pollInterval/2)
+		}
+	})
+}
+
+func TestOnlyRebuildOfNodeDecodesSeveralWindowsAtOnce(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 32)...)
+		time.Sleep(time.Minute) // The drives and links no longer expect clients.
+		f.replaceSlots(1, 0)
+		f.Network.SetLatency(func(from, to uint32) time.Duration {
+			if from == to {
+				return 0
+			}
+			return roundTrip / 2
+		}, 0)
+		f.pauseAt(PointAfterWrite)()
+		startTime := time.Now()
+		resume := f.pauseAt(PointBeforeRecord)
+		duration := time.Since(startTime)
+		resume()
+		f.requireRestored(stored, erasure.SlotSet{})
+		if limit := time.Duration(stored.BlockCount/windowBlocks) * roundTrip; duration > limit {
+			f.Errorf("the rebuild took %v of virtual time, expected at most %v, a third of the round trips of each relayed window", duration, limit)
 		}
 	})
 }
@@ -276,8 +363,8 @@ func TestMoveCopiesWithinSiteAndThenDeletesOldFile(t *testing.T) {
 		if !bytes.Equal(f.readShard(destination, stored, 3), stored.shards[3]) || f.readShard(old, stored, 3) == nil {
 			f.Fatal("expected both drives to hold the shard until the slot changes")
 		}
-		if _, interSite := f.sumBytes(); interSite != int(stored.stripes[1].UnitBlockCount)*drive.BlockSize {
-			f.Errorf("%d bytes between sites, expected only those of the corrupt unit", interSite)
+		if _, interSite := f.sumBytes(); interSite != 2*int(stored.stripes[1].UnitBlockCount)*drive.BlockSize {
+			f.Errorf("%d bytes between sites, expected only the triple of the corrupt unit", interSite)
 		}
 		f.modifyGroup(1, func(group *clusterpb.Group) {
 			group.Generation++

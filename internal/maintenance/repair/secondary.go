@@ -96,12 +96,11 @@ func (r *rebuild) selectSecondaries(firstBlock uint32) {
 	})
 }
 
-// appendToSecondaries takes one decoded window of windowBytes for each secondary shard from windows.
-func (r *rebuild) appendToSecondaries(ctx context.Context, windows []byte, windowBytes int) {
-	remaining := slices.Collect(slices.Chunk(windows, windowBytes))
+// appendToSecondaries gives each remaining secondary shard its window. windows has windowBytes for each of slots.
+func (r *rebuild) appendToSecondaries(ctx context.Context, slots erasure.SlotSet, windows []byte, windowBytes int) {
+	order := slices.Collect(slots.All())
 	r.updateSecondaries(func(secondary *secondaryShard) error {
-		window := remaining[0]
-		remaining = remaining[1:]
+		window := windows[slices.Index(order, secondary.destination.Slot)*windowBytes:][:windowBytes]
 		if err := secondary.driveCall.Wait(); err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ func TestShardsOfOneSiteShareSourceReads(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
 		f.replaceSlots(1, 0, 9)
+		f.cutOffSite(2)
 		readCount := countShardReads(f.Nodes)
 		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
 		const sourceCount, windowCount = 6, 3
@@ -75,6 +76,7 @@ func TestFaultOfSecondaryDestinationIsNotRecordedAsCompletion(t *testing.T) {
 						node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice})
 					}
 					f.replaceSlots(1, 3, 9)
+					f.cutOffSite(2)
 					resume := f.pauseAt(PointAfterWrite)
 					injectFault(f, stored, slot)
 					resume()
@@ -90,6 +92,7 @@ func TestWrongSourceIsNotPropagatedToSecondaryShard(t *testing.T) {
 		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
 		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2) // Every choice of six sources in two sites includes slot 3.
 		f.replaceSlots(1, 0, 9)
+		f.cutOffSite(2)
 		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
@@ -101,6 +104,7 @@ func TestExistingFileIsNotRewrittenAsSecondaryShard(t *testing.T) {
 			f.corruptBlock(stored, slots[0], stored.stripes[1].StripeBlock+1)
 			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slots[0]))
 			f.replaceSlots(1, slots[1])
+			f.cutOffSite(2)
 			f.requireRestored(stored, erasure.SlotSet{})
 			expected := len(stored.shards[0]) + int(stored.stripes[1].UnitBlockCount)*drive.BlockSize
 			if written, interSite := f.sumBytes(); written != expected || interSite != expected {

@@ -49,6 +49,12 @@ func (s *prioritySemaphore) acquire(ctx context.Context, priority int32) error {
 	return ctx.Err()
 }
 
+func (s *prioritySemaphore) countFree() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.freeCount
+}
+
 func (s *prioritySemaphore) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -2,9 +2,11 @@
 // copies slots that move, and deletes the files that a move or replacement leaves behind.
 //
 // A group's maintainer orders its extents by margin and asks the node of each destination drive to
-// rebuild one shard file. That node obtains one partial sum from its own site and one from
-// another, in place of those sites' shards. The same source reads yield the extent's other missing
-// shards in that node's site. All progress is in shard files and extent rows.
+// rebuild one shard file. That node reads the other two shards of the slot's triple. A long shard is relayed: one of
+// those two nodes reads the other and sends the result, which halves the bytes that the destination and its site receive.
+// If the triple lacks a shard, or the link from one site is congested, the destination obtains one partial sum from its own
+// site and one from another, in place of k shards. The same source reads then yield the extent's other missing shards in
+// that node's site. All progress is in shard files and extent rows.
 //
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
@@ -69,6 +71,7 @@ const (
 var (
 	rebuildMethod    = rpc.NewMethod[repairpb.RebuildRequest, repairpb.RebuildResponse](600, "repair.Rebuild", rpc.StorageNodes)
 	partialSumMethod = rpc.NewMethod[repairpb.PartialSumRequest, repairpb.PartialSumResponse](601, "repair.PartialSum", rpc.StorageNodes)
+	fetchSumMethod   = rpc.NewMethod[repairpb.FetchSumRequest, rpc.Empty](602, "repair.FetchSum", rpc.StorageNodes)
 )
 
 // Config holds the dependencies of a Service.
@@ -96,6 +99,8 @@ type Service struct {
 	workers                       *worker.Group
 	latencies                     sourceLatencies
 	maintained                    atomic.Pointer[maintainedGroups]
+	sums                          storedSums
+	slotRates                     slotRates
 	formerSlots                   formerSlotTable
 	// The results of CountPartialBlocks.
 	repairedBlocks, copiedBlocks atomic.Int64
@@ -116,6 +121,7 @@ func Start(config Config) *Service {
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)
 	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)
+	fetchSumMethod.HandleWithPayload(config.Transport, s.handleFetchSum)
 	s.workers.Go(newDispatcher(s).run)
 	s.workers.Go(s.runSeals)
 	s.workers.Repeat(waitForSweep, (&sweeper{Service: s, quarantine: maintenance.FileQuarantine{}, fileStates: map[drive.Shard]staleFileState{}}).sweepDrives)
@@ -127,6 +133,7 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	rebuildMethod.Unregister(s.config.Transport)
 	partialSumMethod.Unregister(s.config.Transport)
+	fetchSumMethod.Unregister(s.config.Transport)
 	s.workers.Close()
 }
 
@@ -137,10 +144,14 @@ func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
 		maintained = &maintainedGroups{clusterMap, clusterMap.ListMaintainedGroups(s.config.Transport.NodeID())}
 		s.maintained.Store(maintained)
 	}
-	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move != nil }) {
+	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return hasSlotWork(clusterMap.Groups[groupID]) }) {
 		return nil
 	}
 	return slices.Clone(maintained.groupIDs)
+}
+
+func hasSlotWork(group *clusterpb.Group) bool {
+	return group.Move != nil || !group.RebuildingSlots().IsEmpty()
 }
 
 func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter cluster.ExtentFilter) (rows []*clusterpb.Extent, err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -17,6 +18,8 @@ import (
 type target struct {
 	*repairpb.Target
 	service  *Service
+	drives   *drive.Client // It has the extent's margin.
+	site     int           // Of this node.
 	geometry erasure.Geometry
 	slot     int
 	class    drive.Class
@@ -30,6 +33,11 @@ func (s *Service) parseTarget(message *repairpb.Target) (*target, error) {
 	}
 	if width := t.geometry.Width(); !t.geometry.Slots().Contains(t.slot) || len(t.DriveIds) != width || len(t.NodeIds) != width {
 		return nil, fmt.Errorf("slot %d, %d drives and %d nodes do not fit geometry %v", t.slot, len(t.DriveIds), len(t.NodeIds), t.geometry)
+	}
+	clusterMap := s.config.Source.Map()
+	t.drives, t.site = s.drives, int(clusterMap.Nodes[s.config.Transport.NodeID()].GetSite())
+	if t.Priority != copyPriority && clusterMap.Supports(release.BackgroundOrder) {
+		t.drives = s.drives.WithMargin(int(t.Priority)).WithMinRate(max(t.MinBytesPerSecond, minRebuildBytesPerSecond))
 	}
 	for slot := range t.geometry.Slots().All() {
 		if t.DriveIds[slot] != 0 {
@@ -50,9 +58,11 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	latenciesMs = make([]uint32, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
+		// The minimum rate is that of the result, and applies to each site.
+		drives := t.drives.WithMinRate(t.drives.MinRate() * uint64(slots.InSite(erasure.SlotSite(slot)).Count()))
 		readers.Go(func() {
 			var latency time.Duration
-			buffers[slot], latency = t.readSource(ctx, slot, firstBlock, blockCount)
+			buffers[slot], latency = t.readSource(ctx, drives, slot, firstBlock, blockCount)
 			latenciesMs[slot] = uint32(latency.Milliseconds())
 		})
 	}
@@ -60,8 +70,8 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	return buffers, latenciesMs
 }
 
-func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) (*buffer.Buffer, time.Duration) {
-	blocks, states, latency, err := t.service.readShard(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
+func (t *target) readSource(ctx context.Context, drives *drive.Client, slot int, firstBlock, blockCount uint32) (*buffer.Buffer, time.Duration) {
+	blocks, states, latency, err := readShard(ctx, drives, t.class, t.locateShard(slot), firstBlock, blockCount)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
@@ -70,10 +80,9 @@ func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCoun
 	return blocks, latency
 }
 
-// readShard reads blocks with their states.
-// readShard also returns the latency of the read, without its wait for this node's link.
-func (s *Service) readShard(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, time.Duration, error) {
-	drives, err := s.drives.WaitForLink(ctx, time.Now(), class, rpc.Receive, shard, blockCount)
+// readShard returns blocks with their states, and the latency of the read without its wait for this node's link.
+func readShard(ctx context.Context, drives *drive.Client, class drive.Class, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, time.Duration, error) {
+	drives, err := drives.WaitForLink(ctx, time.Now(), class, rpc.Receive, shard, blockCount)
 	if err != nil {
 		return nil, nil, 0, err
 	}
@@ -85,11 +94,16 @@ func (s *Service) readShard(ctx context.Context, class drive.Class, shard drive.
 }
 
 // readBlocks fills blocks from shard, and returns their states and the latency of readShard.
-func (s *Service) readBlocks(ctx context.Context, class drive.Class, shard drive.Shard, firstBlock uint32, blocks []byte) (drive.BlockStates, time.Duration, error) {
-	read, states, latency, err := s.readShard(ctx, class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
+func readBlocks(ctx context.Context, drives *drive.Client, class drive.Class, shard drive.Shard, firstBlock uint32, blocks []byte) (drive.BlockStates, time.Duration, error) {
+	read, states, latency, err := readShard(ctx, drives, class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
 	if err == nil {
 		copy(blocks, read.Bytes)
 		read.Release()
 	}
 	return states, latency, err
+}
+
+// countInterSiteBytes records that each of slots sent byteCount bytes to this node.
+func (t *target) countInterSiteBytes(slots erasure.SlotSet, byteCount int) {
+	t.service.metrics.interSiteBytes.Add(float64(slots.OutsideSite(t.site).Count() * byteCount))
 }

@@ -21,6 +21,8 @@ const (
 	taskTimeout = 30 * time.Minute
 	// copyPriority places every copy after every rebuild, whose priority is its margin.
 	copyPriority = erasure.MaxWidth + 1
+	// quarantinedPriority is that of an extent that only undelete and older recovery points need.
+	quarantinedPriority = copyPriority - 1
 )
 
 // errDamageReported ends a task whose slot needs another pass. Any read of a block that is not yet rebuilt causes it.
@@ -32,15 +34,16 @@ var errLostStripe = errors.New("the extent has a lost stripe")
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
-	row            *clusterpb.Extent
-	group          *clusterpb.Group
-	online         erasure.SlotSet
-	slot           int
-	secondarySlots erasure.SlotSet // Other missing slots in the site of slot, which can share its source reads.
-	destination    drive.Address
-	isCopy         bool // The destination is that of the group's move.
-	priority       int32
-	class          drive.Class
+	row               *clusterpb.Extent
+	group             *clusterpb.Group
+	online            erasure.SlotSet
+	slot              int
+	secondarySlots    erasure.SlotSet // Other missing slots in the site of slot, which can share its source reads.
+	destination       drive.Address
+	isCopy            bool // The destination is that of the group's move.
+	priority          int32
+	class             drive.Class
+	minBytesPerSecond uint64 // For the whole slot.
 }
 
 // planTask returns nil if nothing can be done for row. After failures, failureCount selects another
@@ -64,14 +67,25 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 		t.destination = drive.LocateDrive(clusterMap, group.Move.DestinationDriveId)
 		if t.restoresShard() {
 			t.priority, t.class = computeUrgency(row, t.online)
+		} else if clusterMap.Supports(release.BackgroundOrder) {
+			t.class = drive.ClassMove
 		}
 		return t
 	}
 	// Extents start at different slots, so that all replaced drives of a group are written at once.
-	t.slot = slots[(uint64(failureCount%stepCount)+row.Id)%uint64(len(slots))]
+	// A slot whose triple is whole raises the margin soonest.
+	available := t.online.Subtract(row.MissingSlots())
+	needsPartialSums := func(slot int) bool { return !erasure.Geometry(row.Geometry).CanDecodeLocally(slot, available) }
+	candidates := slices.DeleteFunc(slices.Clone(slots), needsPartialSums)
+	if len(candidates) == 0 || failureCount > 0 {
+		candidates = slots
+	}
+	t.slot = candidates[(uint64(failureCount%stepCount)+row.Id)%uint64(len(candidates))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
 	t.priority, t.class = computeUrgency(row, t.online)
-	t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
+	if needsPartialSums(t.slot) {
+		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
+	}
 	return t
 }
 
@@ -86,8 +100,8 @@ func (t *task) restoresShard() bool { return t.row.MissingSlots().Contains(t.slo
 func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
 	geometry, available := erasure.Geometry(row.Geometry), online.Subtract(row.MissingSlots())
 	switch margin := int32(geometry.Margin(available)); {
-	case row.State == clusterpb.Extent_QUARANTINED: // Only undelete and older recovery points need it.
-		return copyPriority - 1, drive.ClassRepair
+	case row.State == clusterpb.Extent_QUARANTINED:
+		return quarantinedPriority, drive.ClassRepair
 	case int(margin) <= max(geometry.OutageMargin()/2, 1):
 		return margin, drive.ClassRepairCritical
 	case !geometry.IsDurable(available):
@@ -106,6 +120,9 @@ func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildR
 	target := &repairpb.Target{
 		ExtentId: t.row.Id, Geometry: t.row.Geometry, Slot: uint32(t.slot), Class: uint32(class), Priority: priority,
 		DriveIds: make([]uint64, len(t.group.DriveIds)), NodeIds: make([]uint32, len(t.group.DriveIds)),
+	}
+	if clusterMap.Supports(release.BackgroundOrder) {
+		target.MinBytesPerSecond = t.minBytesPerSecond
 	}
 	for slot := range online.All() {
 		address := drive.LocateDrive(clusterMap, t.group.DriveIds[slot])

@@ -20,7 +20,9 @@ type unitReader struct {
 	extentID uint64
 	slot     int
 	endBlock uint32
-	// fetch fills blocks, at most one window, with the shard's blocks and their trailers.
+	// windowCount is the number of windows that one fetch reads ahead. Zero stands for one.
+	windowCount int
+	// fetch fills blocks, at most windowCount windows, with the shard's blocks and their trailers.
 	fetch func(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error)
 
 	firstBlock uint32
@@ -70,7 +72,7 @@ func (r *unitReader) readBlocks(ctx context.Context, position, blockCount, readA
 	}
 	for r.getBufferEnd() < end {
 		start := max(position, r.getBufferEnd())
-		if err := r.extendBuffer(ctx, position, start, min(max(end, readAheadEnd), start+windowBlocks, r.endBlock)); err != nil {
+		if err := r.extendBuffer(ctx, position, start, min(max(end, readAheadEnd), start+uint32(max(r.windowCount, 1))*windowBlocks, r.endBlock)); err != nil {
 			return nil, err
 		}
 	}

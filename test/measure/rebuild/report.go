@@ -64,7 +64,7 @@ func (t timeline) logEstimates() {
 func logTraffic(growth map[string]float64) {
 	var repairReadBytes float64
 	var entries []string
-	for class := drive.ClassRepairCritical; class <= drive.ClassRepack; class++ {
+	for class := drive.ClassRepairCritical; class <= drive.ClassMove; class++ {
 		readBytes := growth[fmt.Sprintf(`tristore_drive_bytes_total{class=%q,direction="read"}`, class)]
 		writtenBytes := growth[fmt.Sprintf(`tristore_drive_bytes_total{class=%q,direction="write"}`, class)]
 		if class <= drive.ClassRepair {

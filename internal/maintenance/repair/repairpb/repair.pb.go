@@ -28,12 +28,14 @@ type Target struct {
 	Geometry uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
 	Slot     uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Indexed by slot. The ID is zero for a drive that is offline.
-	DriveIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=drive_ids,json=driveIds,proto3" json:"drive_ids,omitempty"`
-	NodeIds       []uint32 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	Class         uint32   `protobuf:"varint,6,opt,name=class,proto3" json:"class,omitempty"`         // A drive.Class.
-	Priority      int32    `protobuf:"zigzag32,7,opt,name=priority,proto3" json:"priority,omitempty"` // Lower values are served first.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DriveIds []uint64 `protobuf:"fixed64,4,rep,packed,name=drive_ids,json=driveIds,proto3" json:"drive_ids,omitempty"`
+	NodeIds  []uint32 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	Class    uint32   `protobuf:"varint,6,opt,name=class,proto3" json:"class,omitempty"`         // A drive.Class.
+	Priority int32    `protobuf:"zigzag32,7,opt,name=priority,proto3" json:"priority,omitempty"` // Lower values are served first.
+	// The rate that rebuild_deadline needs: for the slot in a RebuildRequest, and for all slots of its node in a PartialSumRequest.
+	MinBytesPerSecond uint64 `protobuf:"varint,8,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
@@ -111,6 +113,13 @@ func (x *Target) GetClass() uint32 {
 func (x *Target) GetPriority() int32 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *Target) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
 	}
 	return 0
 }
@@ -330,7 +339,7 @@ func (x *RebuildResponse) GetSecondarySlotsHigh() []uint64 {
 	return nil
 }
 
-// PartialSumRequest asks a node for the contribution of slots in its own site.
+// PartialSumRequest asks a node for the contribution of slots in its own site, or of the rest of a triple.
 type PartialSumRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Target          *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -343,6 +352,7 @@ type PartialSumRequest struct {
 	// The sums for these slots follow that for the target's slot, in ascending order.
 	SecondarySlotsLow  uint64   `protobuf:"varint,8,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
 	SecondarySlotsHigh []uint64 `protobuf:"fixed64,9,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
+	StoresSum          bool     `protobuf:"varint,10,opt,name=stores_sum,json=storesSum,proto3" json:"stores_sum,omitempty"` // The receiver may keep the sum for a FetchSumRequest.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -440,12 +450,20 @@ func (x *PartialSumRequest) GetSecondarySlotsHigh() []uint64 {
 	return nil
 }
 
-// PartialSumResponse accompanies the sum, which is absent if a slot failed.
+func (x *PartialSumRequest) GetStoresSum() bool {
+	if x != nil {
+		return x.StoresSum
+	}
+	return false
+}
+
+// PartialSumResponse accompanies the sum, which is absent if a slot failed or sum_id is set.
 type PartialSumResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FailedSlotsLow  uint64                 `protobuf:"varint,1,opt,name=failed_slots_low,json=failedSlotsLow,proto3" json:"failed_slots_low,omitempty"`
 	FailedSlotsHigh []uint64               `protobuf:"fixed64,2,rep,packed,name=failed_slots_high,json=failedSlotsHigh,proto3" json:"failed_slots_high,omitempty"`
 	ReadLatenciesMs []uint32               `protobuf:"varint,3,rep,packed,name=read_latencies_ms,json=readLatenciesMs,proto3" json:"read_latencies_ms,omitempty"` // Indexed by slot.
+	SumId           uint64                 `protobuf:"fixed64,4,opt,name=sum_id,json=sumId,proto3" json:"sum_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -501,11 +519,63 @@ func (x *PartialSumResponse) GetReadLatenciesMs() []uint32 {
 	return nil
 }
 
+func (x *PartialSumResponse) GetSumId() uint64 {
+	if x != nil {
+		return x.SumId
+	}
+	return 0
+}
+
+// FetchSumRequest removes a stored sum. The response has no payload if it has expired.
+type FetchSumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SumId         uint64                 `protobuf:"fixed64,1,opt,name=sum_id,json=sumId,proto3" json:"sum_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSumRequest) Reset() {
+	*x = FetchSumRequest{}
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSumRequest) ProtoMessage() {}
+
+func (x *FetchSumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSumRequest.ProtoReflect.Descriptor instead.
+func (*FetchSumRequest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchSumRequest) GetSumId() uint64 {
+	if x != nil {
+		return x.SumId
+	}
+	return 0
+}
+
 var File_internal_maintenance_repair_repairpb_repair_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\n" +
-	"1internal/maintenance/repair/repairpb/repair.proto\x12\x0ftristore.repair\"\xbf\x01\n" +
+	"1internal/maintenance/repair/repairpb/repair.proto\x12\x0ftristore.repair\"\xf0\x01\n" +
 	"\x06Target\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12\x12\n" +
@@ -513,7 +583,8 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\rR\x05class\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\x11R\bpriority\"\xc4\x03\n" +
+	"\bpriority\x18\a \x01(\x11R\bpriority\x12/\n" +
+	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\"\xc4\x03\n" +
 	"\x0eRebuildRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x120\n" +
 	"\x14destination_drive_id\x18\x02 \x01(\x06R\x12destinationDriveId\x12)\n" +
@@ -536,7 +607,7 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x10lost_block_count\x18\x06 \x01(\rR\x0elostBlockCount\x12(\n" +
 	"\x10file_block_count\x18\a \x01(\rR\x0efileBlockCount\x12.\n" +
 	"\x13secondary_slots_low\x18\x04 \x01(\x04R\x11secondarySlotsLow\x120\n" +
-	"\x14secondary_slots_high\x18\x05 \x03(\x06R\x12secondarySlotsHigh\"\x94\x03\n" +
+	"\x14secondary_slots_high\x18\x05 \x03(\x06R\x12secondarySlotsHigh\"\xb3\x03\n" +
 	"\x11PartialSumRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\rR\n" +
@@ -548,11 +619,17 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x10subset_slots_low\x18\x05 \x01(\x04R\x0esubsetSlotsLow\x12*\n" +
 	"\x11subset_slots_high\x18\a \x03(\x06R\x0fsubsetSlotsHigh\x12.\n" +
 	"\x13secondary_slots_low\x18\b \x01(\x04R\x11secondarySlotsLow\x120\n" +
-	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"\x96\x01\n" +
+	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\x12\x1d\n" +
+	"\n" +
+	"stores_sum\x18\n" +
+	" \x01(\bR\tstoresSum\"\xad\x01\n" +
 	"\x12PartialSumResponse\x12(\n" +
 	"\x10failed_slots_low\x18\x01 \x01(\x04R\x0efailedSlotsLow\x12*\n" +
 	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHigh\x12*\n" +
-	"\x11read_latencies_ms\x18\x03 \x03(\rR\x0freadLatenciesMsBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"
+	"\x11read_latencies_ms\x18\x03 \x03(\rR\x0freadLatenciesMs\x12\x15\n" +
+	"\x06sum_id\x18\x04 \x01(\x06R\x05sumId\"(\n" +
+	"\x0fFetchSumRequest\x12\x15\n" +
+	"\x06sum_id\x18\x01 \x01(\x06R\x05sumIdBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"
 
 var (
 	file_internal_maintenance_repair_repairpb_repair_proto_rawDescOnce sync.Once
@@ -566,13 +643,14 @@ func file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescData
 }
 
-var file_internal_maintenance_repair_repairpb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_maintenance_repair_repairpb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_maintenance_repair_repairpb_repair_proto_goTypes = []any{
 	(*Target)(nil),             // 0: tristore.repair.Target
 	(*RebuildRequest)(nil),     // 1: tristore.repair.RebuildRequest
 	(*RebuildResponse)(nil),    // 2: tristore.repair.RebuildResponse
 	(*PartialSumRequest)(nil),  // 3: tristore.repair.PartialSumRequest
 	(*PartialSumResponse)(nil), // 4: tristore.repair.PartialSumResponse
+	(*FetchSumRequest)(nil),    // 5: tristore.repair.FetchSumRequest
 }
 var file_internal_maintenance_repair_repairpb_repair_proto_depIdxs = []int32{
 	0, // 0: tristore.repair.RebuildRequest.target:type_name -> tristore.repair.Target
@@ -595,7 +673,7 @@ func file_internal_maintenance_repair_repairpb_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc), len(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

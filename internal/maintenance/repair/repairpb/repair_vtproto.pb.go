@@ -30,6 +30,7 @@ func (m *Target) CloneVT() *Target {
 	r.Slot = m.Slot
 	r.Class = m.Class
 	r.Priority = m.Priority
+	r.MinBytesPerSecond = m.MinBytesPerSecond
 	if rhs := m.DriveIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -123,6 +124,7 @@ func (m *PartialSumRequest) CloneVT() *PartialSumRequest {
 	r.SourceSlotsLow = m.SourceSlotsLow
 	r.SubsetSlotsLow = m.SubsetSlotsLow
 	r.SecondarySlotsLow = m.SecondarySlotsLow
+	r.StoresSum = m.StoresSum
 	if rhs := m.SourceSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -155,6 +157,7 @@ func (m *PartialSumResponse) CloneVT() *PartialSumResponse {
 	}
 	r := new(PartialSumResponse)
 	r.FailedSlotsLow = m.FailedSlotsLow
+	r.SumId = m.SumId
 	if rhs := m.FailedSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -173,6 +176,23 @@ func (m *PartialSumResponse) CloneVT() *PartialSumResponse {
 }
 
 func (m *PartialSumResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FetchSumRequest) CloneVT() *FetchSumRequest {
+	if m == nil {
+		return (*FetchSumRequest)(nil)
+	}
+	r := new(FetchSumRequest)
+	r.SumId = m.SumId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FetchSumRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -213,6 +233,9 @@ func (this *Target) EqualVT(that *Target) bool {
 		return false
 	}
 	if this.Priority != that.Priority {
+		return false
+	}
+	if this.MinBytesPerSecond != that.MinBytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -377,6 +400,9 @@ func (this *PartialSumRequest) EqualVT(that *PartialSumRequest) bool {
 			return false
 		}
 	}
+	if this.StoresSum != that.StoresSum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -414,11 +440,33 @@ func (this *PartialSumResponse) EqualVT(that *PartialSumResponse) bool {
 			return false
 		}
 	}
+	if this.SumId != that.SumId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PartialSumResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PartialSumResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FetchSumRequest) EqualVT(that *FetchSumRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SumId != that.SumId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FetchSumRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FetchSumRequest)
 	if !ok {
 		return false
 	}
@@ -453,6 +501,11 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinBytesPerSecond))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Priority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.Priority)<<1)^uint32((m.Priority>>31))))
@@ -721,6 +774,16 @@ func (m *PartialSumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoresSum {
+		i--
+		if m.StoresSum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.SecondarySlotsHigh) > 0 {
 		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -816,6 +879,12 @@ func (m *PartialSumResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SumId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SumId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.ReadLatenciesMs) > 0 {
 		var pksize2 int
 		for _, num := range m.ReadLatenciesMs {
@@ -853,6 +922,45 @@ func (m *PartialSumResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *FetchSumRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FetchSumRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FetchSumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SumId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SumId))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -883,6 +991,9 @@ func (m *Target) SizeVT() (n int) {
 	}
 	if m.Priority != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Priority))
+	}
+	if m.MinBytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -994,6 +1105,9 @@ func (m *PartialSumRequest) SizeVT() (n int) {
 	if len(m.SecondarySlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
 	}
+	if m.StoresSum {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1016,6 +1130,22 @@ func (m *PartialSumResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SumId != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FetchSumRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SumId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1266,6 +1396,25 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.Priority = v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBytesPerSecond", wireType)
+			}
+			m.MinBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2138,6 +2287,26 @@ func (m *PartialSumRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresSum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresSum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2336,6 +2505,77 @@ func (m *PartialSumResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadLatenciesMs", wireType)
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumId", wireType)
+			}
+			m.SumId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SumId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FetchSumRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FetchSumRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FetchSumRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumId", wireType)
+			}
+			m.SumId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SumId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
