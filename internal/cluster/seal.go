@@ -13,6 +13,8 @@ type Seal struct {
 	Geometry     uint32
 	BlockCount   uint32
 	MissingSlots erasure.SlotSet
+	// SkippedShards describes those of MissingSlots of which the writer knows an acknowledged prefix.
+	SkippedShards []*clusterpb.SkippedShard
 	// IsProvisional leaves the extent open, because absent drives may hold further stripes. Repair and moves
 	// maintain the first BlockCount blocks meanwhile. Nothing is trimmed or collected.
 	IsProvisional bool
@@ -29,6 +31,9 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 		return false
 	}
 	untrusted := row.UntrustedSlots()
+	row.SkippedShards = slices.DeleteFunc(slices.Clone(s.SkippedShards), func(shard *clusterpb.SkippedShard) bool {
+		return untrusted.Contains(int(shard.Slot)) || row.HasProvisionalSeal || shard.BlockCount >= s.BlockCount
+	})
 	row.SetMissingSlots(s.MissingSlots.Union(untrusted))
 	row.SalvagedShards = nil
 	row.CopiedMoveId = 0

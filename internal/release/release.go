@@ -81,12 +81,16 @@ const SealedPayloads = Release050
 
 // ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
 const ExtraMirroredParity = Release050
+
 // BackgroundOrder adds the I/O class of moves, the margins and minimum rates in the requests of rebuilds, rebuild_deadline,
 // relayed triples, and the methods repair.FetchSum and drive.ProbeLink.
 const BackgroundOrder = Release050
 
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
+
+// SkippedShards adds the acknowledged prefixes of the slots that a writer has skipped.
+const SkippedShards = Release050
 
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }

@@ -483,7 +483,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -2969,8 +2969,10 @@ type Extent struct {
 	SalvagedShards []*SalvagedShard `protobuf:"bytes,28,rep,name=salvaged_shards,json=salvagedShards,proto3" json:"salvaged_shards,omitempty"`
 	// The copy of copied_move_id lacks a lost stripe, so its slot stays missing. It needs release.SalvagedShards.
 	IsCopySalvaged bool `protobuf:"varint,29,opt,name=is_copy_salvaged,json=isCopySalvaged,proto3" json:"is_copy_salvaged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The missing slots that the writer has skipped, and that were neither damaged nor replaced since. It needs release.SkippedShards.
+	SkippedShards []*SkippedShard `protobuf:"bytes,70,rep,name=skipped_shards,json=skippedShards,proto3" json:"skipped_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -3206,6 +3208,66 @@ func (x *Extent) GetIsCopySalvaged() bool {
 	return false
 }
 
+func (x *Extent) GetSkippedShards() []*SkippedShard {
+	if x != nil {
+		return x.SkippedShards
+	}
+	return nil
+}
+
+// SkippedShard is a shard file whose drive has acknowledged its first block_count blocks, which end with a unit.
+type SkippedShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	BlockCount    uint32                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedShard) Reset() {
+	*x = SkippedShard{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedShard) ProtoMessage() {}
+
+func (x *SkippedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
+func (*SkippedShard) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SkippedShard) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SkippedShard) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
 // SalvagedShard is a shard file that holds every stripe that its rebuild could decode with all drives that may return.
 type SalvagedShard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3217,7 +3279,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3291,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3304,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -3270,7 +3332,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3344,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3357,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -3327,7 +3389,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3401,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3414,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3416,7 +3478,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3490,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3503,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3579,7 +3641,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3653,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3666,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3667,7 +3729,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3741,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3754,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3728,7 +3790,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3802,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3815,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3810,7 +3872,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3884,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3897,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -3864,7 +3926,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3938,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3951,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -4194,7 +4256,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03put\x18\x05 \x01(\bR\x03put\x12'\n" +
 	"\x0fdelete_versions\x18= \x01(\bR\x0edeleteVersions\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12+\n" +
-	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\xd3\t\n" +
+	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\x9a\n" +
+	"\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -4228,12 +4291,17 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x19 \x01(\x04R\rreservedBytes\x12\x19\n" +
 	"\bis_spare\x18\x1a \x01(\bR\aisSpare\x12H\n" +
 	"\x0fsalvaged_shards\x18\x1c \x03(\v2\x1f.tristore.cluster.SalvagedShardR\x0esalvagedShards\x12(\n" +
-	"\x10is_copy_salvaged\x18\x1d \x01(\bR\x0eisCopySalvaged\".\n" +
+	"\x10is_copy_salvaged\x18\x1d \x01(\bR\x0eisCopySalvaged\x12E\n" +
+	"\x0eskipped_shards\x18F \x03(\v2\x1e.tristore.cluster.SkippedShardR\rskippedShards\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\x0f\n" +
-	"\vQUARANTINED\x10\x02\"D\n" +
+	"\vQUARANTINED\x10\x02\"C\n" +
+	"\fSkippedShard\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1f\n" +
+	"\vblock_count\x18\x02 \x01(\rR\n" +
+	"blockCount\"D\n" +
 	"\rSalvagedShard\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\rR\n" +
@@ -4337,7 +4405,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -4371,15 +4439,16 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*AccessKey)(nil),               // 29: tristore.cluster.AccessKey
 	(*Scope)(nil),                   // 30: tristore.cluster.Scope
 	(*Extent)(nil),                  // 31: tristore.cluster.Extent
-	(*SalvagedShard)(nil),           // 32: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 33: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 34: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 35: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 36: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 37: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 38: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 39: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 40: tristore.cluster.ClockStep
+	(*SkippedShard)(nil),            // 32: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 33: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 34: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 35: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 36: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 37: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 38: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 39: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 40: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 41: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	10, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -4393,7 +4462,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	14, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	12, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	11, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	39, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	40, // 11: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	17, // 12: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 13: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	16, // 14: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -4412,18 +4481,19 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	30, // 27: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	7,  // 28: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
 	2,  // 29: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	33, // 30: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	32, // 31: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	35, // 32: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	7,  // 33: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 34: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	8,  // 35: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	40, // 36: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	34, // 30: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	33, // 31: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	32, // 32: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	36, // 33: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 34: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 35: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 36: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	41, // 37: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4438,7 +4508,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,20 @@ func (x *Extent) MissingSlots() erasure.SlotSet {
 // SetMissingSlots replaces MissingSlots.
 func (x *Extent) SetMissingSlots(slots erasure.SlotSet) {
 	x.MissingSlotsLow, x.MissingSlotsHigh = slots.Encode()
+	x.keepSkippedShards(slots)
+}
+
+func (x *Extent) keepSkippedShards(slots erasure.SlotSet) {
+	x.SkippedShards = slices.DeleteFunc(x.SkippedShards, func(shard *SkippedShard) bool { return !slots.Contains(int(shard.Slot)) })
+}
+
+// CountAcknowledgedBlocks returns the length of the prefix of a missing slot that is as reliable as a complete slot.
+func (x *Extent) CountAcknowledgedBlocks(slot int) uint32 {
+	index := slices.IndexFunc(x.SkippedShards, func(shard *SkippedShard) bool { return int(shard.Slot) == slot })
+	if index < 0 || slices.ContainsFunc(x.DamageReports, func(report *DamageReport) bool { return int(report.Slot) == slot }) {
+		return 0
+	}
+	return x.SkippedShards[index].BlockCount
 }
 
 // UntrustedSlots returns the slots of an open extent whose current drives may lack a block that the slot has synced.
@@ -39,6 +53,7 @@ func (x *Extent) UntrustedSlots() erasure.SlotSet {
 func (x *Extent) InvalidateSlots(slots erasure.SlotSet) {
 	x.SetMissingSlots(x.MissingSlots().Union(slots))
 	x.RemoveSalvagedShards(slots)
+	x.keepSkippedShards(x.MissingSlots().Subtract(slots))
 	if x.HasProvisionalSeal {
 		x.UntrustedSlotsLow, x.UntrustedSlotsHigh = x.UntrustedSlots().Union(slots).Encode()
 	}

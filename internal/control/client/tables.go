@@ -55,6 +55,7 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
 	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount, HasProvisionalSeal: seal.IsProvisional, Unrecoverable: seal.MayBeLost}
 	row.SetMissingSlots(seal.MissingSlots)
+	row.SkippedShards = seal.SkippedShards
 	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: row}})
 }
 

@@ -72,6 +72,9 @@ func (m *Machine) sealExtent(writer Writer, seal *clusterpb.Extent, nowMs int64)
 	next := previous.CloneVT()
 	shape := cluster.Seal{Geometry: seal.Geometry, BlockCount: seal.BlockCount, MissingSlots: seal.MissingSlots(), IsProvisional: seal.HasProvisionalSeal}
 	shape.MayBeLost = seal.Unrecoverable
+	if m.workingMap.StoredVersion() >= release.SkippedShards {
+		shape.SkippedShards = seal.SkippedShards
+	}
 	if !shape.ApplyTo(next, nowMs) {
 		return &controlpb.Result{Extents: []*clusterpb.Extent{previous}}, nil
 	}

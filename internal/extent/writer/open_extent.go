@@ -48,6 +48,7 @@ type openExtent struct {
 	stragglers         map[*stripe]struct{} // Finished, with units still being written.
 	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
+	gapStarts          map[int]uint32       // By missing slot, the first block that it lacks.
 	damaged            erasure.SlotSet      // Missing slots whose files have lost synced units.
 	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
@@ -66,6 +67,7 @@ func newOpenExtent(stream *stream, spare allocation, geometry erasure.Geometry) 
 		geometry:           geometry,
 		openTime:           time.Now(),
 		syncedEnds:         make([]atomic.Uint32, geometry.Width()),
+		gapStarts:          map[int]uint32{},
 		stragglers:         map[*stripe]struct{}{},
 		stragglersFinished: make(chan struct{}, 1),
 	}
@@ -223,10 +225,11 @@ func (e *openExtent) seal() {
 	if e.acknowledgedBlocks > 0 {
 		for stripe := range e.stragglers {
 			if stripe.state == stripeAcknowledged {
-				e.missing = e.missing.Union(stripe.pending)
+				e.markMissingLocked(stripe.pending, stripe.blocks.Start)
 			}
 		}
 		request.Geometry, request.BlockCount, request.MissingSlots = uint32(e.geometry), e.acknowledgedBlocks, e.missing
+		request.SkippedShards = e.listSkippedShardsLocked()
 	}
 	w.mutex.Unlock()
 	w.recordSealUntilClosed(request, e.shards)

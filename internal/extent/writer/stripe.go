@@ -263,7 +263,7 @@ func (s *stripe) acknowledgeLocked() {
 	s.sentTime = cmp.Or(s.sentTime, now)
 	s.acknowledgmentTime = now
 	e.acknowledgedBlocks = s.blocks.End
-	e.missing = e.missing.Union(e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
+	e.markMissingLocked(e.geometry.Slots().Subtract(s.synced.Union(s.pending)), s.blocks.Start)
 	e.stream.batcher.RecordLatency(now.Sub(s.closeTime))
 	if !e.stream.isBulk { // The link's scheduler limits bulk stripes.
 		e.stream.linkWindow.RecordDelivery(s.inFlightBytes, max(now.Sub(s.closeTime)-s.driveTime, 0), slices.Max(s.roundTrips[:]))
@@ -299,7 +299,7 @@ func (s *stripe) finishStragglerLocked(slot int) {
 	e := s.extent
 	e.writer.config.Peers.AddStragglerBytes(e.driveIDs[slot], -s.unitBytes())
 	if s.state == stripeAcknowledged && !s.synced.Contains(slot) {
-		e.missing = e.missing.With(slot)
+		e.markMissingLocked(erasure.SlotSetOf(slot), s.blocks.Start)
 	}
 	if s.pending.IsEmpty() {
 		delete(e.stragglers, s)

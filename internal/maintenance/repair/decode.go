@@ -114,7 +114,7 @@ func (r *rebuild) decodeWindows(ctx context.Context, firstBlock uint32, blocks [
 		}
 		r.selectSecondaries(firstBlock)
 		isTriple := r.sources == r.geometry.LocalSources(r.slot)
-		isRelayed := isTriple && r.sources.Count() > 1 && !r.hasRelayFailed && r.blockCount >= minRelayedBlocks && r.canStoreSums()
+		isRelayed := isTriple && r.sources.Count() > 1 && !r.hasRelayFailed && r.blockCount-r.firstBlock >= minRelayedBlocks && r.canStoreSums()
 		windows := make([]decodedWindow, len(outputs))
 		var decoders sync.WaitGroup
 		for index, output := range outputs {

@@ -117,12 +117,7 @@ func (f *fixture) requireNoError(err error) {
 // writer then crashes.
 func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *storedExtent {
 	f.Helper()
-	var records []format.Record
-	for index, size := range sizes {
-		data := buffer.Get(size)
-		_, _ = f.random.Read(data.Bytes)
-		records = append(records, format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
-	}
+	records := f.makeRecords(sizes)
 	stored, dependencies := &storedExtent{}, extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, groupID}, Drives: f.Client}
 	if group := f.Source.Map().Groups[groupID]; cluster.IsWideGroup(group) {
 		stored.stripes = f.packRecords(packer.New(dependencies, uint64(groupID)), len(group.DriveIds), records)
@@ -139,6 +134,15 @@ func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *stor
 		stored.shards[slot] = f.readShard(f.FindNode(stored.Id, slot), stored, slot)
 	}
 	return stored
+}
+
+func (f *fixture) makeRecords(sizes []int) (records []format.Record) {
+	for index, size := range sizes {
+		data := buffer.Get(size)
+		_, _ = f.random.Read(data.Bytes)
+		records = append(records, format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
+	}
+	return records
 }
 
 func (f *fixture) writeRecords(writer *writer.Writer, isSealed bool, records []format.Record) (locators []*clusterpb.Locator) {

@@ -28,6 +28,7 @@ type rebuild struct {
 	*target
 	destination drive.Shard
 	generation  uint64
+	firstBlock  uint32
 	blockCount  uint32
 	missing     erasure.SlotSet
 	response    repairpb.RebuildResponse
@@ -65,7 +66,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 		return response, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
-	r := &rebuild{target: t, generation: request.GroupGeneration, blockCount: request.BlockCount, syncedEnd: request.FirstBlock, missing: request.MissingSlots(), destination: drive.Shard{
+	r := &rebuild{target: t, generation: request.GroupGeneration, firstBlock: request.FirstBlock, blockCount: request.BlockCount, syncedEnd: request.FirstBlock, missing: request.MissingSlots(), destination: drive.Shard{
 		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
 	}}
 	existingBlockCount, err := s.prepareDestination(ctx, r.destination, request.GroupGeneration)

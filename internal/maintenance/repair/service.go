@@ -11,7 +11,7 @@
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
 //  2. A missing bit is cleared, or a copy recorded, only after every unit of the file was verified and
-//     synced, and only if the group still has the generation and the drive that the rebuild used.
+//     synced or is in the prefix that the drive acknowledged to the writer, and only if the group still has the generation and the drive that the rebuild used.
 //  3. A stale file is deleted only after a quarantine, while control replicas in two sites and the
 //     current drive show that its slot is complete there, and only at a generation at
 //     which its drive does not hold the slot. A rebuild first fences its destination at the current

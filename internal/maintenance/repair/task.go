@@ -39,6 +39,7 @@ type task struct {
 	online            erasure.SlotSet
 	slot              int
 	secondarySlots    erasure.SlotSet // Other missing slots in the site of slot, which can share its source reads.
+	firstBlock        uint32          // The destination has acknowledged the blocks before it to the writer.
 	destination       drive.Address
 	isCopy            bool // The destination is that of the group's move.
 	priority          int32
@@ -83,7 +84,10 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	t.slot = candidates[(uint64(failureCount%stepCount)+row.Id)%uint64(len(candidates))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
 	t.priority, t.class = computeUrgency(row, t.online)
-	if needsPartialSums(t.slot) {
+	if failureCount == 0 { // A failure may be that of a file that has lost its prefix.
+		t.firstBlock = row.CountAcknowledgedBlocks(t.slot)
+	}
+	if needsPartialSums(t.slot) && t.firstBlock == 0 {
 		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
 	}
 	return t
@@ -139,7 +143,7 @@ func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildR
 
 // rebuildShard calls the destination once per time slice, and returns the total of the responses.
 func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildResponse, error) {
-	total := &repairpb.RebuildResponse{}
+	total := &repairpb.RebuildResponse{NextBlock: t.firstBlock}
 	if !erasure.Geometry(t.row.Geometry).Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
 		return total, nil
 	}

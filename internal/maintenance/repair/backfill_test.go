@@ -1,0 +1,84 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivetest"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/writer"
+)
+
+// writeSkippedExtent returns a sealed extent of 4 MB per slot whose last stripe has skipped slot 3. The node of that slot is still isolated.
+func (f *fixture) writeSkippedExtent() (*storedExtent, *drivetest.Node) {
+	node, records := f.Nodes[3], f.makeRecords(append(slices.Repeat([]int{3_000_000}, 8), 100_000))
+	extentWriter := writer.New(writer.Config{WriterID: 1, Dependencies: extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, 1}, Drives: f.Client}})
+	upload, stored := extentWriter.NewUpload(), &storedExtent{}
+	upload.MarkLarge()
+	for index, record := range records {
+		if index == len(records)-1 {
+			time.Sleep(100 * time.Millisecond)
+			f.Network.Isolate(node.ID)
+		}
+		locator, err := upload.Append(record).Wait(f.Context())
+		f.requireNoError(err)
+		stored.stripes = append(stored.stripes, locator)
+	}
+	upload.Release()
+	f.requireNoError(extentWriter.Close(f.Context()))
+	last := stored.stripes[len(records)-1]
+	stored.Extent = &clusterpb.Extent{Id: last.ExtentId}
+	stored.Extent = f.getRow(stored)
+	if actual := stored.CountAcknowledgedBlocks(3); stored.MissingSlots() != erasure.SlotSetOf(3) || actual != last.StripeBlock || actual < 3*windowBlocks {
+		f.Fatalf("the row is %v, expected slot 3 to be skipped from block %d", stored.Extent, last.StripeBlock)
+	}
+	return stored, node
+}
+
+func (f *fixture) requireValidShard(stored *storedExtent, slot int) {
+	f.Helper()
+	f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+	states, err := f.Client.Verify(f.Context(), drive.ClassScrub, drive.LocateShard(f.Source.Map(), stored.Id, slot), 0, stored.BlockCount)
+	if row := f.getRow(stored); err != nil || !states.AllValid() || len(row.SkippedShards) > 0 {
+		f.Fatalf("the row is %v and the error %v, expected a valid file and no skipped shard", row, err)
+	}
+}
+
+func TestBackfillDoesNotReadTheAcknowledgedPrefix(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored, _ := f.writeSkippedExtent()
+		readCount := countShardReads(f.Nodes)
+		f.Network.Heal()
+		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+		if readCount.Load() > 3 {
+			f.Errorf("%d reads, expected at most the triple and the last acknowledged block", readCount.Load())
+		}
+		f.requireValidShard(stored, 3)
+	})
+}
+
+func TestBackfillRestoresPrefixThatWasLostOrDamaged(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture, *storedExtent, *drivetest.Node){
+		"reported": func(f *fixture, stored *storedExtent, _ *drivetest.Node) {
+			f.corruptBlock(stored, 3, 1)
+			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(3))
+		},
+		"deleted": func(f *fixture, stored *storedExtent, node *drivetest.Node) {
+			f.requireNoError(node.Memory.Remove(drive.ShardFilePath(stored.Id, 3)))
+		},
+		"replaced": func(f *fixture, _ *storedExtent, _ *drivetest.Node) { f.replaceSlots(1, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(f *fixture) {
+				stored, node := f.writeSkippedExtent()
+				injectFault(f, stored, node)
+				f.Network.Heal()
+				f.requireValidShard(stored, 3)
+			})
+		})
+	}
+}
