@@ -31,6 +31,7 @@ type planFlags struct {
 	nodesPerSite, drivesPerNode, racksPerSite int
 	putRate                                   float64
 	settings                                  *clusterpb.Settings
+	linkRate, interSiteRate                   config.Size
 	driveSize, repairRate, objectSize         config.Size
 	scenario                                  placement.Scenario
 	storedSize                                config.Size
@@ -39,25 +40,24 @@ type planFlags struct {
 }
 
 type planReport struct {
-	Code                   string  `json:"code"`
-	GroupCount             int     `json:"group_count"`
-	CellCount              int     `json:"index_cell_count"`
-	RawBytes               uint64  `json:"raw_bytes"`
-	UsableBytes            uint64  `json:"usable_bytes"`
-	Margin                 int     `json:"drive_losses"`
-	OutageMargin           int     `json:"drive_losses_after_a_site"`
-	FailedDriveCount       int     `json:"failed_drive_count"`
-	TrialCount             int     `json:"trial_count"`
-	SimulatedProbability   float64 `json:"simulated_probability"`
-	FormulaProbability     float64 `json:"formula_probability"`
-	UnreadableFraction     float64 `json:"formula_unreadable_fraction"`
-	DriveRebuildSeconds    float64 `json:"drive_rebuild_seconds"`
-	ScenarioRebuildSeconds float64 `json:"scenario_rebuild_seconds"`
-	PaddingBytes           uint64  `json:"padding_bytes"`
-	ParityBytes            uint64  `json:"parity_bytes"`
-	IngestCode             string  `json:"ingest_code"`
-	IngestGroupCount       int     `json:"ingest_group_count"`
-	IngestProbability      float64 `json:"ingest_formula_probability"`
+	Code                 string  `json:"code"`
+	GroupCount           int     `json:"group_count"`
+	CellCount            int     `json:"index_cell_count"`
+	RawBytes             uint64  `json:"raw_bytes"`
+	UsableBytes          uint64  `json:"usable_bytes"`
+	Margin               int     `json:"drive_losses"`
+	OutageMargin         int     `json:"drive_losses_after_a_site"`
+	FailedDriveCount     int     `json:"failed_drive_count"`
+	TrialCount           int     `json:"trial_count"`
+	SimulatedProbability float64 `json:"simulated_probability"`
+	FormulaProbability   float64 `json:"formula_probability"`
+	UnreadableFraction   float64 `json:"formula_unreadable_fraction"`
+	rebuildPlan
+	PaddingBytes      uint64  `json:"padding_bytes"`
+	ParityBytes       uint64  `json:"parity_bytes"`
+	IngestCode        string  `json:"ingest_code"`
+	IngestGroupCount  int     `json:"ingest_group_count"`
+	IngestProbability float64 `json:"ingest_formula_probability"`
 	// The object bytes that are not yet repacked, and the drive bytes that ingest extents occupy until their quarantine ends.
 	RepackBacklogBytes uint64 `json:"repack_backlog_bytes"`
 	IngestShardBytes   uint64 `json:"ingest_shard_bytes"`
@@ -72,7 +72,7 @@ func newPlanCommand() *cobra.Command {
 
 It places groups with the code that a cluster uses. The risk is the probability that any object is
 unreadable when one site is down and random drives of the other two fail before any repair.
-Rebuild times are lower bounds for full drives.`,
+Rebuild times are extrapolated lower bounds for full drives.`,
 		Example: "  tristore plan --nodes-per-site 334 --drives-per-node 9 --drive-size 1TB\n  tristore plan --config cluster.toml --drive-size 16TB",
 		RunE: func(command *cobra.Command, _ []string) error {
 			report, err := values.computeReport(command.Flags().Changed("failed-drives"))
@@ -93,6 +93,8 @@ Rebuild times are lower bounds for full drives.`,
 	flags.IntVar(&values.racksPerSite, "racks-per-site", 1, "racks per site")
 	flags.TextVar(&values.driveSize, "drive-size", config.Size(1<<40), "`size` of each drive")
 	flags.TextVar(&values.repairRate, "repair-rate", config.Size(48<<20), "`bytes` per second that one drive can spare for repair")
+	flags.TextVar(&values.linkRate, "repair-link-rate", config.Size(0), "`bytes` per second that one machine's link can spare for repair; 0 is unlimited")
+	flags.TextVar(&values.interSiteRate, "repair-inter-site-rate", config.Size(0), "`bytes` per second that each direction between two sites can spare for repair; 0 is unlimited")
 	flags.IntVar(&values.scenario.GroupWidth, "group-width", 0, "12, 24 or 36; 0 selects the default")
 	flags.IntVar(&values.scenario.RepackGroupWidth, "repack-group-width", 0, "63, 96 or 144, or the group width for no wide groups; 0 selects the default")
 	flags.TextVar(&values.objectSize, "object-size", config.Size(160_000), "mean `size` of an object")
@@ -115,6 +117,7 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 	}
 	scenario := f.scenario
 	scenario.DriveBytes, scenario.RepairBytesPerSecond = uint64(f.driveSize), float64(f.repairRate)
+	scenario.LinkBytesPerSecond, scenario.InterSiteBytesPerSecond = float64(f.linkRate), float64(f.interSiteRate)
 	if !hasFailedDriveCount {
 		driveCount := 0
 		for _, node := range topology.Nodes {
@@ -152,7 +155,7 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 		RawBytes: estimate.RawBytes, UsableBytes: objectBytes, OutageMargin: geometry.OutageMargin(),
 		FailedDriveCount: scenario.FailedDriveCount, TrialCount: scenario.TrialCount, SimulatedProbability: estimate.SimulatedRisk.AnyUnreadable,
 		FormulaProbability: estimate.FormulaRisk.AnyUnreadable, UnreadableFraction: estimate.FormulaRisk.UnreadableFraction,
-		DriveRebuildSeconds: estimate.DriveRebuildTime.Seconds(), ScenarioRebuildSeconds: estimate.ScenarioRebuildTime.Seconds(),
+		rebuildPlan: newRebuildPlan(estimate, cluster.Duration(f.settings.RebuildDeadlineMs)),
 	}, nil
 }
 
@@ -201,7 +204,6 @@ func printPlan(output io.Writer, report planReport) {
 		fields.addField("  Any not yet repacked", "%.3g%% by formula", 100*report.IngestProbability)
 	}
 	fields.addField("  Expected share of objects", "%.2g", report.UnreadableFraction)
-	fields.addField("  Rebuild", "%s", formatSeconds(report.ScenarioRebuildSeconds))
-	fields.addField("Rebuild of one drive", "%s", formatSeconds(report.DriveRebuildSeconds))
+	report.addRebuildFields(fields)
 	fields.flush()
 }

@@ -1,10 +1,8 @@
 package placement
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -16,8 +14,9 @@ type Scenario struct {
 	// FailedDriveCount drives fail in two sites while the third is unavailable.
 	FailedDriveCount int
 	TrialCount       int
-	// RepairBytesPerSecond is what one drive can spare for repair, reading or writing.
-	RepairBytesPerSecond float64
+	// RepairBytesPerSecond is what one drive can spare for repair, reading or writing. LinkBytesPerSecond is what one
+	// machine's link can spare in each direction, and InterSiteBytesPerSecond one direction between two sites. Zero is unlimited for those two.
+	RepairBytesPerSecond, LinkBytesPerSecond, InterSiteBytesPerSecond float64
 }
 
 // Estimate describes a topology whose drives are full of repacked extents.
@@ -30,8 +29,8 @@ type Estimate struct {
 	// The groups that hold objects until they are repacked. Without wide groups, they are those above.
 	IngestWidth, IngestGroupCount int
 	IngestRisk                    Risk
-	// DriveRebuildTime restores one drive, and ScenarioRebuildTime the failed drives during the outage.
-	DriveRebuildTime, ScenarioRebuildTime time.Duration
+	// The rebuilds of one drive, of the failed drives with all sites up and during the outage, and of a site on new drives.
+	DriveRebuild, FailedDrivesRebuild, OutageRebuild, SiteRebuild Rebuild
 }
 
 // ComputeEstimate places groups on the topology as a new cluster would, and evaluates them.
@@ -48,8 +47,10 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	}
 	var drives []Drive
 	var indexNodes []Node
+	machines := map[MachineID]bool{}
 	for _, node := range t.Nodes {
 		for range node.DriveCount {
+			machines[node.IdentifyMachine()] = true
 			drives = append(drives, Drive{
 				ID: uint64(len(drives) + 1), Machine: node.IdentifyMachine(), Site: node.Site, Rack: node.Rack,
 				CapacityBytes: scenario.DriveBytes, Eligible: true,
@@ -82,22 +83,18 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	dataShards := geometry.DataShards()
 	liveDriveCount := len(drives) * (SiteCount - 1) / SiteCount
 	failedDriveCount := min(scenario.FailedDriveCount, liveDriveCount)
-	// Each slot goes to its own drive. A group's lost slots in one site together cost reads of dataShards slots,
-	// spread over the survivors.
-	memberProbability := float64(width/SiteCount) / float64(liveDriveCount)
-	computeRebuildTime := func(lostCount, survivorCount int) time.Duration {
-		decodedCount := (1 - math.Pow(1-memberProbability, float64(lostCount))) / memberProbability
-		slotsPerSurvivor := maxDriveSize * (decodedCount*float64(dataShards) + float64(lostCount)) / float64(max(1, survivorCount))
-		return time.Duration(slotBytes * max(maxGroupSize, slotsPerSurvivor) / scenario.RepairBytesPerSecond * float64(time.Second))
+	model := rebuildModel{
+		Scenario: scenario, geometry: geometry, driveCount: float64(len(drives)), machineCount: float64(len(machines)),
+		slotsPerDrive: maxDriveSize, largestSlotBytes: slotBytes * maxGroupSize,
 	}
 	return Estimate{
 		GroupWidth: width, GroupCount: len(groups), CellCount: len(FormCells(indexNodes, 0)),
 		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * totalSize * float64(dataShards)),
 		IngestWidth: ingestWidth, IngestGroupCount: ingestCount,
-		IngestRisk:          ComputeRisk(erasure.DefaultGeometry(ingestWidth), ingestCount, liveDriveCount, failedDriveCount),
-		FormulaRisk:         ComputeRisk(geometry, len(groups), liveDriveCount, failedDriveCount),
-		SimulatedRisk:       layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
-		DriveRebuildTime:    computeRebuildTime(1, len(drives)-1),
-		ScenarioRebuildTime: computeRebuildTime(failedDriveCount, liveDriveCount-failedDriveCount),
+		IngestRisk:    ComputeRisk(erasure.DefaultGeometry(ingestWidth), ingestCount, liveDriveCount, failedDriveCount),
+		FormulaRisk:   ComputeRisk(geometry, len(groups), liveDriveCount, failedDriveCount),
+		SimulatedRisk: layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
+		DriveRebuild:  model.estimateFromTriples(1), FailedDrivesRebuild: model.estimateFromTriples(failedDriveCount),
+		OutageRebuild: model.estimateInOutage(failedDriveCount), SiteRebuild: model.estimateSite(),
 	}, nil
 }
