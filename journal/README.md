@@ -296,9 +296,11 @@ The README lists those that are still [open](../README.md#known-issues).
 ## Design decisions
 
 - [Admission under overload](admission.md)
+- [The rate of background work on links between sites](background-rates.md)
 - [Baseline](baseline.md)
 - [Raising the baseline to cluster version 5](baseline-5.md)
 - [Pacing large objects](bulk-pacing.md)
+- [The seeks of a synced append](hard-disks.md)
 - [Scheduling a node's link](link-scheduler.md)
 - [Units and packets per PUT](units-per-put.md)
 - [Slow storage machines](peer-health.md)
@@ -371,6 +373,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Dividing 204 cores](reference-cluster.md)
 - [Client latency during repacking](repacking-latency.md)
 - [Repacking](repacking.md)
+- [Rebuilding from the triple, and one order for background work](rebuild-order.md)
+- [Relayed triples, scheduled sums and short backfills](relayed-triples.md)
 - [Repair beside clients](repair-pacing.md)
 - [Repair](repair.md)
 - [Replica states and the structure of package replication](replica-states.md)

@@ -61,7 +61,7 @@ func newFixture(t *testing.T, storage storageLayout) *fixture {
 		ModifyEnvironment: func(_ int, environment *node.Environment) {
 			for i, filesystem := range environment.Drives {
 				throttled := drivefs.NewThrottled(filesystem)
-				throttled.SetSpeed(drivefs.Speed{SeekTime: *seekTime, BytesPerSecond: drivefs.HardDiskSpeed().BytesPerSecond})
+				throttled.SetSpeed(drivefs.Speed{SeekTime: *seekTime, JournalSeekCount: *journalSeekCount, BytesPerSecond: drivefs.HardDiskSpeed().BytesPerSecond})
 				environment.Drives[i] = throttled
 			}
 		},

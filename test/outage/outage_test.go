@@ -26,6 +26,7 @@ var (
 	putRate          = flag.Float64("rate", 300, "PUT/s of each gateway in two sites")
 	siteRTT          = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
 	seekTime         = flag.Duration("seek-time", 2*time.Millisecond, "duration of a drive's read or sync")
+	journalSeekCount = flag.Int("journal-seeks", 0, "further seeks of each synced write: 1 models XFS, and 2 ext4")
 	messageCost      = flag.Duration("message-cost", 0, "processor time of a storage machine for each write that it receives")
 	meanStall        = flag.Duration("mean-stall", 20*time.Millisecond, "mean duration of the stalls that each machine has twice a second")
 	lossPercent      = flag.Float64("loss-percent", 0, "percentage of the writes between sites that wait for a retransmission timeout")
