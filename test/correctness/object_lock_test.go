@@ -147,7 +147,7 @@ func TestJumpOfAGatewaysMonotonicClockEndsNoRetention(t *testing.T) {
 		versionPath := f.putVersion("key", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339Nano))
 		gateway := f.Node(0)
 		config := object.Config{
-			Source: gateway.Control, Index: gateway.Index,
+			Source: gateway.Control, Extents: gateway.Control, Index: gateway.Index,
 			WaitForTime:       func(context.Context) (time.Time, error) { return time.Now().Add(largeClockOffset), nil },
 			ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Time{}, errors.New("control is unreachable") },
 		}
