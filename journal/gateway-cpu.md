@@ -122,3 +122,5 @@ long sequential copies. Three alternating runs of `BenchmarkEncodeStripe` on a b
 | 8 | 1,625; 1,562; 1,333 | 1,322; 1,267; 1,168 |
 
 A band now has 896 KiB, which is 6 blocks for 18+18 and fits an L2 cache of 1 MB. The gain is about 12% of the encoding, or 17 µs per PUT.
+
+The last 252 bytes of each block went through the scalar instruction. Folding 192 of them in vectors took a block from 118, 119 and 130 ns to 94, 102 and 109.

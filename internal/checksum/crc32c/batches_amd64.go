@@ -32,14 +32,15 @@ func computePower(exponent int) uint64 {
 	return power
 }
 
-// foldBatches updates the CRC register, which is the complement of the checksum. len(data) is a positive multiple of batchSize.
+// foldBatches updates the CRC register, which is the complement of the checksum. len(data) is a multiple of
+// registerSize, and at least batchSize.
 //
 //go:noescape
 func foldBatches(data []byte, byBatch, byRegister *multipliers, state uint32) uint32
 
 func updateWithBatches(checksum uint32, data []byte) (_ uint32, remainder []byte) {
-	length := len(data) - len(data)%batchSize
-	if length == 0 || !cpu.X86.HasAVX512VPCLMULQDQ {
+	length := len(data) - len(data)%registerSize
+	if length < batchSize || !cpu.X86.HasAVX512VPCLMULQDQ {
 		return checksum, data
 	}
 	return ^foldBatches(data[:length], &batchMultipliers, &registerMultipliers, ^checksum), data[length:]

@@ -37,13 +37,24 @@ loop:
 check:
 	ADDQ $256, SI
 	SUBQ $256, CX
-	JGT  loop
+	CMPQ CX, $256
+	JGE  loop
 
 	MOVQ            byRegister+32(FP), BX
 	VBROADCASTI32X4 (BX), Z4
 	FOLD(Z0, Z1)
 	FOLD(Z0, Z2)
 	FOLD(Z0, Z3)
+	JMP             checkRegister
+
+loopRegister:
+	FOLD(Z0, 0(SI))
+	ADDQ $64, SI
+
+checkRegister:
+	SUBQ $64, CX
+	JGE  loopRegister
+
 	XORL            AX, AX
 	ADD_LANE(0)
 	ADD_LANE(1)
