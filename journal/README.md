@@ -408,6 +408,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Working without a site](working-without-a-site.md)
 - [The cost of a wake-up](wake-ups.md)
 - [GOMAXPROCS follows the load](adaptive-gomaxprocs.md)
+- [The storage path with one processor](storage-path.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -87,10 +87,11 @@ type Transport struct {
 	handlers  [methodCount]atomic.Pointer[dispatchFunc]
 	peers     sync.Map // node ID to *peer
 
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	closeMutex sync.Mutex // orders the start of connections with Close
-	goroutines sync.WaitGroup
+	handlerPool *handlerPool
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	closeMutex  sync.Mutex // orders the start of connections with Close
+	goroutines  sync.WaitGroup
 }
 
 // New starts a transport. Handlers may be registered at any time afterwards.
@@ -107,6 +108,7 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, metrics: newMetrics(config.Registerer)}
 	t.scheduler = newScheduler(t.metrics.linkWaitSeconds)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.handlerPool = newHandlerPool(t.ctx, &t.goroutines)
 	if config.Listener != nil {
 		t.goroutines.Go(t.acceptConnections)
 	}

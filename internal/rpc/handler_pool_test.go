@@ -1,0 +1,38 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+func TestHandlerPoolRunsTasksConcurrentlyAndReusesBoundedGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		defer cancel()
+		pool := newHandlerPool(ctx, &goroutines)
+		for _, taskCount := range []int{3 * maxIdleHandlers, 5} {
+			var startedCount atomic.Int32
+			unblock, expectedIdleCount := make(chan struct{}), max(len(pool.idle)-taskCount, 0)
+			for range taskCount {
+				pool.startTask(func() {
+					startedCount.Add(1)
+					<-unblock
+				})
+			}
+			synctest.Wait()
+			if int(startedCount.Load()) != taskCount || len(pool.idle) != expectedIdleCount {
+				t.Errorf("%d tasks run beside %d idle goroutines, expected %d and %d", startedCount.Load(), len(pool.idle), taskCount, expectedIdleCount)
+			}
+			close(unblock)
+			synctest.Wait()
+			if len(pool.idle) != maxIdleHandlers {
+				t.Errorf("%d goroutines are idle, expected %d", len(pool.idle), maxIdleHandlers)
+			}
+		}
+	})
+}
