@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -30,6 +31,8 @@ type Load struct {
 	SizeScale float64
 	Step      bench.Step
 	MaxBytes  int64
+	// ContendedShare, if set, replaces that of the workload.
+	ContendedShare float64
 	// HasZipfReads keeps the read distribution of the workload. Otherwise reads are uniform.
 	HasZipfReads bool
 	// Endpoints, if set, receive the requests in place of Nodes.
@@ -59,6 +62,7 @@ func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error
 	}
 	specification.SizeScale = load.SizeScale
 	specification.UniformReads = !load.HasZipfReads
+	specification.ContendedShare = cmp.Or(load.ContendedShare, specification.ContendedShare)
 	specification.Date = load.Date
 	target := c.buildTarget(load.Nodes)
 	if load.Endpoints != nil {

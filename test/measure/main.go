@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/test/measure/cost"
 	"github.com/tristore/tristore/test/measure/growth"
 	"github.com/tristore/tristore/test/measure/operations"
+	"github.com/tristore/tristore/test/measure/outage"
 	"github.com/tristore/tristore/test/measure/overload"
 	"github.com/tristore/tristore/test/measure/rebuild"
 	"github.com/tristore/tristore/test/measure/repack"
@@ -29,6 +30,7 @@ var subcommands = []struct {
 	{"cost", "CPU time of each role per PUT, and pauses of a leader or a site", cost.Main},
 	{"growth", "rebalancing and draining under load", growth.Main},
 	{"operations", "S3 operations that tristore bench does not send", operations.Main},
+	{"outage", "a month without a site, with the work of its operator", outage.Main},
 	{"overload", "twice the capacity of one resource", overload.Main},
 	{"rebuild", "a site outage during a rebuild", rebuild.Main},
 	{"repack", "space and reads before and after repacking", repack.Main},
