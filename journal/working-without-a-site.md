@@ -46,3 +46,31 @@ gateways have provisional seals, which include every stripe that may have been a
 Votes need no new state. `maintenance` assigns the target's position to a spare, as a drain would, and the ordinary guard approves once no leader lists the target.
 A node that is still a member is no spare, or two concurrent requests would hand a vote back and forth. `safe-to-stop` still refuses a voter: it changes nothing, and five voters would remain.
 A configuration of 4/4/3 would avoid the copy, but changes the election rules, and was not built.
+
+## Results
+
+Each figure is from one run of real processes on four cores that other work shared, with the repair code of 0.4.0.
+
+| Change, alone in its scenario | 0.4.0 | Now |
+| --- | --- | --- |
+| Ranges of a hot prefix in two cells | 24 and 0 | 12 and 12 |
+| Twelve added drives | No slot within 90 s | Slots within 45 s |
+| Deleted objects of the outage, with `erasure_period=60s` | Present after 120 s | Gone within 60 s |
+| Machines of 28 that may stop, with 18+18 | None | All, by `maintenance`, in 0.1 to 5.4 s each |
+
+`go run ./test/measure outage` combines them under load. Its defaults need 32 cores, and were not run. These runs had `-day 10s` and `-memory-limit 256MiB`:
+
+- A: `-ending replace -nodes-per-site 7 -drives-per-node 3 -repack-group-width 0 -preload 300MB -rate 30 -peak-rate 400 -range-write-limit 40 -failed-drives 2 -added-nodes-per-site 1`
+
+| Target | A |
+| --- | --- |
+| Correct history, also without another site and a drive | 44,023 operations, no violation, no failed PUT |
+| 99% of PUTs in time in every later minute | **Missed** in the two minutes of the rebuild: 92.6% and 97.5% |
+| Approval within 60 s, with six live voters | 16 machines, at most 7 s, six voters |
+| The busiest cell has at most 1.6 times the mean | 60% in one of two |
+| Added machines reach half of the mean fill | 71% after 12 s |
+| Erasure within 120 s | 93 s |
+| Rebuild at 14 MB/s per machine, with 2.1 bytes read per byte | **Missed**: 3.5 MB/s for 249 MB, and 2.39 |
+| Convergence within 210 s | 61 s |
+
+The first runbook for transported machines ran `init` alone. It passed, but `init` keeps existing certificates, which name the old admin host. It now deletes them first.
