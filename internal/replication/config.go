@@ -61,6 +61,9 @@ type Config struct {
 	// DisablesEarlyFailover keeps a silent leader until its store is dead. It suits a group for which
 	// an unnecessary election costs more than a second without a leader.
 	DisablesEarlyFailover bool
+	// AllowsFollowerCommits enables Host.ExpectCommands, and makes a leader's reads wait for the entries that followers
+	// can commit before it. It must be equal on all hosts.
+	AllowsFollowerCommits bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

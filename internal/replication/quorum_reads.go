@@ -59,7 +59,11 @@ func (allRows) IsAffectedBy([]byte) bool { return true }
 func (allRows) Union([]ReadSet) ReadSet { return allRows{} }
 
 // uniteReadSets passes only the application's own sets to their Union.
-func uniteReadSets(readSets []ReadSet) ReadSet {
+func uniteReadSets(reads []request) ReadSet {
+	readSets := make([]ReadSet, len(reads))
+	for i, read := range reads {
+		readSets[i] = read.getReadSet()
+	}
 	if slices.Contains(readSets, ReadSet(allRows{})) {
 		return allRows{}
 	}
@@ -214,24 +218,25 @@ func (q *quorumReader) canScanUnappliedEntries() bool {
 	return true
 }
 
-// blockReads makes each read of poll wait for the last unapplied entry that affects it. Only the few
-// commands that affect any of the reads are compared with each one.
+// blockReads makes each read of poll wait for the last unapplied entry that affects it.
 func (q *quorumReader) blockReads(poll *positionPoll) {
-	readSets := make([]ReadSet, len(poll.reads))
-	for i, read := range poll.reads {
-		readSets[i] = read.readSet
-	}
-	commands := q.listAffectingCommands(uniteReadSets(readSets))
+	commands := q.listAffectingCommands(poll.reads, q.replica.log.LastIndex())
 	for _, read := range poll.reads {
 		position := q.replica.applied
-		for _, command := range slices.Backward(commands) {
-			if command.isMalformed || read.readSet.IsAffectedBy(command.data) {
-				position = command.position
-				break
-			}
+		if command := findLastAffectingCommand(commands, read); command != nil {
+			position = command.position
 		}
 		q.blockedReads = append(q.blockedReads, blockedRead{read, poll.startTick, position})
 	}
+}
+
+func findLastAffectingCommand(commands []unappliedCommand, read request) *unappliedCommand {
+	for i, command := range slices.Backward(commands) {
+		if command.isMalformed || read.getReadSet().IsAffectedBy(command.data) {
+			return &commands[i]
+		}
+	}
+	return nil
 }
 
 type unappliedCommand struct {
@@ -240,10 +245,12 @@ type unappliedCommand struct {
 	isMalformed bool
 }
 
-// listAffectingCommands returns the unapplied commands that affect readSet or are malformed, in log order.
-func (q *quorumReader) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
+// listAffectingCommands returns the unapplied commands up to lastIndex that affect any of reads or are malformed, in
+// log order. Only these few are then compared with each read.
+func (q *quorumReader) listAffectingCommands(reads []request, lastIndex uint64) (commands []unappliedCommand) {
 	r := q.replica
-	for index := r.applied.Index + 1; index <= r.log.LastIndex(); index++ {
+	readSet := uniteReadSets(reads)
+	for index := r.applied.Index + 1; index <= lastIndex; index++ {
 		entry := r.log.Entry(index)
 		for _, body := logstore.SplitEntryData(entry.Data); len(body) > 0; {
 			data, remainder, err := logstore.CutField(body)

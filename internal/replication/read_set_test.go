@@ -8,9 +8,9 @@ type noRows struct{ ReadSet }
 func (noRows) IsAffectedBy([]byte) bool { return false }
 
 func TestUnionWithAllRowsDoesNotCallTheApplication(t *testing.T) {
-	for _, readSets := range [][]ReadSet{{noRows{}, allRows{}}, {allRows{}, noRows{}}} {
-		if !uniteReadSets(readSets).IsAffectedBy([]byte("command")) {
-			t.Errorf("no command affects the union of %#v", readSets)
+	for _, reads := range [][]request{{{readSet: noRows{}}, {readSet: allRows{}}}, {{}, {readSet: noRows{}}}} {
+		if !uniteReadSets(reads).IsAffectedBy([]byte("command")) {
+			t.Errorf("no command affects the union of %#v", reads)
 		}
 	}
 }

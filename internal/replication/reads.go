@@ -15,8 +15,10 @@ type readRound struct {
 	id        uint64
 	startTick uint64
 	// index is 0 until a quorum has confirmed the leadership.
-	index     uint64
-	callbacks []func(error)
+	index uint64
+	// lastIndex, unless it is 0, ends the entries that a follower may have committed before the round.
+	lastIndex uint64
+	reads     []request
 }
 
 // Read returns a view that includes every command committed before the call. The caller checks its
@@ -64,18 +66,21 @@ func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 	return nil, &NotLeaderError{GroupID: groupID}
 }
 
-func (t *requestTracker) startReadRound(callbacks []func(error)) {
-	if len(callbacks) == 0 {
+func (t *requestTracker) startReadRound(reads []request) {
+	r := t.replica
+	if len(reads) == 0 {
 		return
 	}
-	round := &readRound{startTick: t.replica.host.tickCount, callbacks: callbacks}
 	if t.pendingReadCount >= maxQueuedRequests {
-		round.finish(ErrOverloaded)
+		failRequests(reads, ErrOverloaded)
 		return
 	}
-	round.id = t.requestReadIndex()
+	round := &readRound{id: t.requestReadIndex(), startTick: r.host.tickCount, reads: reads}
+	if r.host.config.AllowsFollowerCommits {
+		round.lastIndex = r.log.LastIndex()
+	}
 	t.readRounds = append(t.readRounds, round)
-	t.pendingReadCount += len(callbacks)
+	t.pendingReadCount += len(reads)
 }
 
 func (t *requestTracker) requestReadIndex() (roundID uint64) {
@@ -84,12 +89,6 @@ func (t *requestTracker) requestReadIndex() (roundID uint64) {
 	r.host.metrics.readRounds.Inc()
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.host.lastRequestID))
 	return r.host.lastRequestID
-}
-
-func (round *readRound) finish(err error) {
-	for _, callback := range round.callbacks {
-		callback(err)
-	}
 }
 
 func (t *requestTracker) confirmReads(states []raft.ReadState) {
@@ -101,18 +100,47 @@ func (t *requestTracker) confirmReads(states []raft.ReadState) {
 	}
 }
 
-// finishReadRounds completes the oldest rounds for as long as they match.
+// finishReadRounds completes the rounds that match.
 func (t *requestTracker) finishReadRounds(err error, matches func(*readRound) bool) {
-	count := 0
-	for ; count < len(t.readRounds) && matches(t.readRounds[count]); count++ {
-		t.pendingReadCount -= len(t.readRounds[count].callbacks)
-		t.readRounds[count].finish(err)
-	}
-	t.readRounds = slices.Delete(t.readRounds, 0, count)
+	t.readRounds = slices.DeleteFunc(t.readRounds, func(round *readRound) bool {
+		if !matches(round) {
+			return false
+		}
+		t.finishReads(round, err, func(request) bool { return true })
+		return true
+	})
+}
+
+func (t *requestTracker) finishReads(round *readRound, err error, matches func(request) bool) {
+	round.reads = slices.DeleteFunc(round.reads, func(read request) bool {
+		if !matches(read) {
+			return false
+		}
+		t.pendingReadCount--
+		read.onRead(err)
+		return true
+	})
 }
 
 func (t *requestTracker) completeReads() {
-	t.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= t.replica.applied.Index })
+	appliedIndex := t.replica.applied.Index
+	t.finishReadRounds(nil, func(round *readRound) bool {
+		if round.index != 0 && round.index <= appliedIndex && appliedIndex < round.lastIndex {
+			t.finishUnaffectedReads(round)
+			round.index = round.lastIndex
+		}
+		return len(round.reads) == 0 || round.index != 0 && round.index <= appliedIndex
+	})
+}
+
+// finishUnaffectedReads completes the reads of a confirmed round that no unapplied entry up to its lastIndex affects. The others
+// wait for those entries, which a follower may have applied already. That is rare, because the entries were sent before the round.
+func (t *requestTracker) finishUnaffectedReads(round *readRound) {
+	q := &t.replica.quorumReads
+	if q.canScanUnappliedEntries() {
+		commands := q.listAffectingCommands(round.reads, round.lastIndex)
+		t.finishReads(round, nil, func(read request) bool { return findLastAffectingCommand(commands, read) == nil })
+	}
 }
 
 func (t *requestTracker) failReads(err error) {

@@ -25,6 +25,13 @@ type request struct {
 	onRead   func(err error)
 }
 
+func (q request) getReadSet() ReadSet {
+	if q.readSet == nil {
+		return allRows{}
+	}
+	return q.readSet
+}
+
 func (q request) fail(err error) {
 	if q.onRead != nil {
 		q.onRead(err)
@@ -141,10 +148,10 @@ func (t *requestTracker) dispatchRequests() {
 	if !r.may(canServe) {
 		requests = t.rejectAllButChecks(requests)
 	}
-	var reads []func(error)
+	var reads []request
 	for _, request := range requests {
 		if request.onRead != nil {
-			reads = append(reads, request.onRead)
+			reads = append(reads, request)
 		}
 	}
 	t.startReadRound(reads)

@@ -43,19 +43,20 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 func (s *Server) divideReads(ctx context.Context, request *indexpb.ReadBatch) []*rangeShare {
 	ledShares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
 	s.countRequest(ctx, ledShares)
-	if !allowsFollower(request) {
+	if !request.AllowsFollower || !hasReadSets(request) {
 		return ledShares
 	}
 	return divideByReplica(s.host, request.Reads, matchAnyReplica)
 }
 
-func allowsFollower(request *indexpb.ReadBatch) bool {
-	return request.AllowsFollower && !slices.ContainsFunc(request.Reads, func(read *indexpb.Read) bool { return !read.Kind.AllowsFollower() })
+// hasReadSets reports whether a rangestate.ReadSet can describe every read of request.
+func hasReadSets(request *indexpb.ReadBatch) bool {
+	return !slices.ContainsFunc(request.Reads, func(read *indexpb.Read) bool { return !read.Kind.AllowsFollower() })
 }
 
 // confirmShare calls done once the local rows are current for the reads of share.
 func (s *Server) confirmShare(request *indexpb.ReadBatch, share *rangeShare, done func(error)) {
-	if !allowsFollower(request) {
+	if !hasReadSets(request) {
 		s.host.ReadIndexAsync(share.descriptor.GroupId, done)
 		return
 	}
