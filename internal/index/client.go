@@ -49,19 +49,21 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config           ClientConfig
-	routes           routeCache
-	routeLookup      routeLookup
-	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
-	monitors         sync.Map // The *storeMonitor by node ID.
-	limiters         sync.Map // The *rangeLimiter by rangeVersion.
-	localStores      localStores
-	hedges           hedgePolicy
-	sequences        sequenceWindow
-	retries          *prometheus.CounterVec
-	fastestGet       atomic.Int64 // In nanoseconds; zero before the first Get.
-	nodeCounts       atomic.Pointer[nodeCounts]
-	lastCongestion   atomic.Pointer[time.Time]
+	config              ClientConfig
+	routes              routeCache
+	routeLookup         routeLookup
+	unreachableSince    sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	monitors            sync.Map // The *storeMonitor by node ID.
+	limiters            sync.Map // The *rangeLimiter by rangeVersion.
+	localStores         localStores
+	hedges              hedgePolicy
+	sequences           sequenceWindow
+	retries             *prometheus.CounterVec
+	fastestGet          atomic.Int64 // In nanoseconds; zero before the first Get.
+	fastestRemoteCommit atomic.Int64 // The same for the commits of leaders in other sites.
+	followerResults     prometheus.Counter
+	nodeCounts          atomic.Pointer[nodeCounts]
+	lastCongestion      atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*flow.BatchQueue[*operation]
@@ -87,6 +89,9 @@ func NewClient(config ClientConfig) *Client {
 	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt, or HEDGED for a late read.",
 	}, []string{"status"})
+	c.followerResults = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "tristore_index_client_follower_results_total", Help: "Mutations whose result came from a follower in this site, before that of the leader.",
+	})
 	return c
 }
 

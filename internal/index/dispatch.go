@@ -152,14 +152,23 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			c.unreachableSince.Delete(nodeID)
 		}
 		if response.GetCommitLatencyUs() > 0 && len(response.Routes) == 0 {
-			c.localStores.recordCommit(nodeID)
+			c.recordCommit(nodeID, time.Since(sent.sendTime))
+		}
+		if err == nil {
+			now := time.Now()
+			for _, op := range sent.completed {
+				c.recordQueueDelay(op, response, true, now)
+			}
 		}
 		c.handleResponse(nodeID, operations, response, err)
 		if finish() {
 			c.recordCongestion()
 		}
 	}
-	monitor.addBatch(sent, func() { c.callStore(destinationID, relayToID, operations, timeout, handleResponse) })
+	monitor.addBatch(sent, func() {
+		c.callStore(destinationID, relayToID, operations, timeout, handleResponse)
+		c.awaitFollowerResults(monitor, sent)
+	})
 }
 
 func (c *Client) callStore(destinationID, relayToID uint32, operations []*operation, timeout time.Duration, handleResponse func(*indexpb.Response, rpc.Payload, error)) {

@@ -22,10 +22,12 @@ const (
 
 // batch is one request in flight.
 type batch struct {
-	// operations has nil in place of each one that was redirected.
+	// operations has nil in place of each one that was redirected or completed.
 	operations []*operation
-	finish     flow.Finish
-	sendTime   time.Time
+	// completed has the mutations whose results a follower has given.
+	completed []*operation
+	finish    flow.Finish
+	sendTime  time.Time
 }
 
 // storeMonitor holds the batches in flight to one store, so that they need not wait for their

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -15,10 +16,10 @@ const (
 	peekTimeout    = 250 * time.Millisecond
 )
 
-func (c *Client) recordGetLatency(latency time.Duration) {
-	// A lost update is repeated by a later Get.
-	if fastest := c.fastestGet.Load(); fastest == 0 || int64(latency) < fastest {
-		c.fastestGet.Store(max(1, int64(latency)))
+// recordMinimum takes zero for no latency so far. A lost update is repeated by a later call.
+func recordMinimum(fastest *atomic.Int64, latency time.Duration) {
+	if previous := fastest.Load(); previous == 0 || int64(latency) < previous {
+		fastest.Store(max(1, int64(latency)))
 	}
 }
 

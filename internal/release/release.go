@@ -54,6 +54,10 @@ const ReadCancellation = Release050
 // CrossChecks adds the method index.CrossCheck, and the digests of the index's results.
 const CrossChecks = Release050
 
+// FollowerCommits adds the method index.AwaitResults, and the acknowledgments that followers exchange for it. It needs
+// the reads of every leader to wait for the entries that its followers can commit.
+const FollowerCommits = Release050
+
 // FinalTimes adds the mutations whose time is final at their commit, ADVANCE_TIME, and the times at which
 // a version was restored or became noncurrent.
 const FinalTimes = Release050

@@ -170,6 +170,7 @@ func (w *applyPool) applyEntries(ctx context.Context, task *applyTask) (results 
 		return nil, err
 	}
 	task.replica.changeDigests.advance(task.applied.Index, digests...)
+	batch.RunCommitCallbacks()
 	return results, nil
 }
 

@@ -39,7 +39,7 @@ func (l *leaderState) selectSecondaryFollowers() {
 	})
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId != r.id {
-			l.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
+			l.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member) && !r.committer.isNeededBySubscriber(member)
 		}
 	}
 }
@@ -118,11 +118,11 @@ func (w *logWriter) computeSyncDelay(roundInterval time.Duration) time.Duration 
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
-// the next tick. That is so on a follower without quorum reads and cross-checks.
+// the next tick. That is so on a follower without quorum reads, cross-checks and expected commands.
 func (a *applier) canDeferApply() bool {
 	r := a.replica
 	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.LastIndex() > r.hardState.Commit
-	if !isBusyFollower || len(r.requests.proposals) > 0 || len(a.applyWaiters) > 0 || a.lastApplyTick != r.host.tickCount || r.host.tickCount < r.quorumReads.readingEndTick {
+	if !isBusyFollower || r.committer.isSubscribed() || len(r.requests.proposals) > 0 || len(a.applyWaiters) > 0 || a.lastApplyTick != r.host.tickCount || r.host.tickCount < r.quorumReads.readingEndTick {
 		return false
 	}
 	byteCount := 0

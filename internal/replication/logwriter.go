@@ -51,6 +51,8 @@ func (r *replica) submitWrite(write logWrite) {
 
 // logWriter makes the log writes of all groups durable, and measures the store's syncs.
 type logWriter struct {
+	// hasUrgentWrite is set if the queued writes must not wait for the next round.
+	hasUrgentWrite       bool
 	host                 *Host
 	logQueue             *workQueue[logWrite]
 	logWrites            []logWrite

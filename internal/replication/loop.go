@@ -119,7 +119,7 @@ func (l *eventLoop) runEventLoop() {
 			h.failover.handlePingTick()
 		}
 		l.processReplicas()
-		if isSyncDue {
+		if isSyncDue || h.logWriter.hasUrgentWrite {
 			h.logWriter.flushLogWrites()
 		}
 		for !isBatchOpen || l.busyReplicaCount == 0 {
@@ -172,6 +172,7 @@ func (l *eventLoop) flushOutput() {
 }
 
 func (w *logWriter) flushLogWrites() {
+	w.hasUrgentWrite = false
 	w.host.witness.attachEvidence()
 	if len(w.logWrites) > 0 {
 		w.pendingLogWriteCount += len(w.logWrites)

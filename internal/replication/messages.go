@@ -174,6 +174,10 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_POSITION_RESPONSE:
 		r.recordConfirmedRun(message.FromReplicaId)
 		r.quorumReads.handlePositionResponse(message)
+	case pb.MessageKind_KIND_ACKNOWLEDGMENT_REQUEST:
+		r.committer.handleRequest(message.FromReplicaId)
+	case pb.MessageKind_KIND_ACKNOWLEDGMENT:
+		r.committer.handleAcknowledgment(message)
 	case pb.MessageKind_KIND_TERM_REQUEST:
 		r.voter.handleTermRequest(message)
 	case pb.MessageKind_KIND_TERM_RESPONSE:

@@ -59,6 +59,9 @@ func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, 
 			hardState: r.hardState, entries: message.Entries, responses: message.Responses,
 			deleteAfter: r.log.LastIndex(), deleteThrough: previousLastIndex,
 		})
+		if r.committer.isSubscribed() {
+			r.host.logWriter.hasUrgentWrite = true
+		}
 	case r.pendingWriteCount == 0:
 		r.deliverResponses(message.Responses)
 	case len(message.Responses) > 0:
@@ -69,9 +72,11 @@ func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, 
 // deliverResponses delivers the messages that had to wait for a log write.
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		switch {
-		case r.node == nil:
+		if r.node == nil {
 			return
+		}
+		r.committer.copyResponse(response)
+		switch {
 		case response.GetTo() != r.id:
 			r.sendRaftMessage(response, false)
 		case response.GetType() == raftpb.MsgVoteResp:

@@ -73,6 +73,7 @@ type replica struct {
 	applier     applier
 	campaigner  campaigner
 	voter       voter
+	committer   followerCommitter
 	comparer    comparer
 	history     historyChecker
 	requests    requestTracker
@@ -95,6 +96,7 @@ func (g *groupLoader) newReplica(descriptor *Descriptor, state logstore.HardStat
 			r.applier.replica = r
 			r.campaigner.replica = r
 			r.voter.replica = r
+			r.committer.replica = r
 			r.comparer.replica = r
 			r.history.replica = r
 			r.requests.replica = r
@@ -192,6 +194,7 @@ func (r *replica) processInput() {
 	r.requests.dispatchRequests()
 	r.drainReady()
 	r.applier.commitAwaitedEntries()
+	r.committer.commitAcknowledgedEntries()
 	for r.applier.startApply() {
 		r.drainReady()
 	}

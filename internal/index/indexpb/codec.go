@@ -17,12 +17,13 @@ const FormatVersion = 1
 
 // The procedures of an index store.
 var (
-	MutateMethod     = rpc.NewMethod[WriterBatch, Response](300, "index.Mutate", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
-	ReadMethod       = rpc.NewMethod[ReadBatch, Response](301, "index.Read", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
-	LookupMethod     = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
-	ListRangesMethod = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
-	GetLoadMethod    = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
-	PeekMethod       = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
+	MutateMethod       = rpc.NewMethod[WriterBatch, Response](300, "index.Mutate", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
+	ReadMethod         = rpc.NewMethod[ReadBatch, Response](301, "index.Read", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
+	LookupMethod       = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
+	ListRangesMethod   = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
+	GetLoadMethod      = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
+	PeekMethod         = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
+	AwaitResultsMethod = rpc.NewMethod[AwaitResultsRequest, Response](307, "index.AwaitResults", rpc.GatewayNodes|rpc.StorageNodes)
 )
 
 // HasIdentity reports whether mutations of kind k carry a sequence number and an epoch.

@@ -88,6 +88,7 @@ type Server struct {
 	presplitter   *splitpolicy.Presplitter
 	twoSiteReader *replication.TwoSiteReader[*indexpb.ReadBatch, *indexpb.Response]
 	crossChecker  *replication.CrossChecker
+	resultWaiters resultWaiterTable
 	metrics       *metrics
 
 	requests  requestFilter
@@ -123,12 +124,13 @@ func Open(config Config) (*Server, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
+	s.resultWaiters.byWriterID = make(map[uint64]map[uint64]awaitedResult)
 	s.requests.lastTimes = make(map[uint32]time.Time)
 	s.pendingDeletions = semaphore.NewWeighted(s.computeDeletionLimit())
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
-		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s},
+		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
@@ -142,6 +144,7 @@ func Open(config Config) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 
 	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
+	indexpb.AwaitResultsMethod.Handle(config.Transport, s.handleAwaitResults)
 	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
 	indexpb.PeekMethod.Handle(config.Transport, s.handlePeek)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
@@ -161,6 +164,7 @@ func (s *Server) Host() *replication.Host { return s.host }
 // Close stops serving and closes the store.
 func (s *Server) Close() error {
 	indexpb.MutateMethod.Unregister(s.config.Transport)
+	indexpb.AwaitResultsMethod.Unregister(s.config.Transport)
 	indexpb.ReadMethod.Unregister(s.config.Transport)
 	indexpb.PeekMethod.Unregister(s.config.Transport)
 	indexpb.LookupMethod.Unregister(s.config.Transport)
@@ -194,8 +198,8 @@ func (s *Server) startTask(task func(ctx context.Context)) {
 // application implements replication.Application.
 type application struct{ server *Server }
 
-func (application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
-	return rangestate.NewStateMachine(view)
+func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
+	return rangestate.NewStateMachine(view, &a.server.resultWaiters)
 }
 
 func (application) RowSpans(startKey, endKey []byte) []replication.Span {

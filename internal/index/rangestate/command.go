@@ -75,6 +75,14 @@ func parseCommand(encoded []byte) (command, error) {
 	return parsed, nil
 }
 
+// peekWriterID returns 0 for a truncated command.
+func peekWriterID(encoded []byte) uint64 {
+	if len(encoded) < commandHeaderSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(encoded[1:])
+}
+
 // cutChecksum removes the checksum from the remainder, and reports whether it matches.
 func (c *command) cutChecksum() bool {
 	var checksum uint64

@@ -32,6 +32,8 @@ type Machine struct {
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// outcome is the sum of the digests of the last command's results, on every replica. It is zero without a checksum.
 	outcome uint64
+	// storedResults are those of the last command, on the proposer.
+	storedResults []StoredResult
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte
@@ -61,7 +63,7 @@ func Load(view View) (*Machine, error) {
 // Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
 // It skips a command that does not match its checksum, and then returns no result.
 func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
-	m.outcome = 0
+	m.outcome, m.storedResults = 0, nil
 	command, err := parseCommand(encoded)
 	if errors.Is(err, errDamagedCommand) {
 		return nil, nil
@@ -93,6 +95,9 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 		if change.result.Status, err = change.applyOnce(writer); err != nil {
 			return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
 		}
+		if change.isResultStored && results != nil {
+			m.storedResults = append(m.storedResults, StoredResult{mutation.Sequence, change.result})
+		}
 		if command.hasChecksum {
 			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
 			m.outcome += change.result.Digest
@@ -114,11 +119,12 @@ func (m *Machine) Flush(batch Batch) {
 
 // change is the application of one mutation.
 type change struct {
-	machine  *Machine
-	batch    Batch
-	mutation *indexpb.Mutation
-	result   *indexpb.Result
-	timeMs   int64 // Set by assignTime, unless the mutation has no time.
+	machine        *Machine
+	batch          Batch
+	mutation       *indexpb.Mutation
+	result         *indexpb.Result
+	timeMs         int64 // Set by assignTime, unless the mutation has no time.
+	isResultStored bool
 }
 
 func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error) {
@@ -150,6 +156,7 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 		if raisedMs := findRaisedTime(writer, mutation.Sequence); raisedMs != 0 {
 			c.result.Details = &indexpb.Details{ModifiedMs: raisedMs}
 		}
+		c.isResultStored = true
 		return status, nil
 	}
 	if mutation.Sequence < writer.Watermark {
@@ -163,6 +170,7 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	}
 	status, err := c.changeRows()
 	c.machine.results.recordResult(writer, mutation, status)
+	c.isResultStored = true
 	if mutation.HasFinalTime && c.isObjectTimeRaised() {
 		c.machine.results.recordRaisedTime(writer, mutation.Sequence, c.timeMs)
 	}

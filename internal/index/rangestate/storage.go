@@ -31,14 +31,35 @@ type Batch interface {
 	Delete(key []byte)
 }
 
+// ResultListener receives the results of commands that another replica has proposed. Its methods must not block.
+type ResultListener interface {
+	IsAwaited(writerID uint64) bool
+	// HandleResults is called once views include the command.
+	HandleResults(rangeID, writerID uint64, applied CommandResult, stored []StoredResult)
+}
+
+// StoredResult is a result that is final for its mutation: the range repeats its status for every later attempt.
+type StoredResult struct {
+	Sequence uint64
+	Result   *indexpb.Result
+}
+
 // NewStateMachine is Load for a replication host.
-func NewStateMachine(view *replication.View) (replication.StateMachine, error) {
+func NewStateMachine(view *replication.View, listener ResultListener) (replication.StateMachine, error) {
 	machine, err := Load(view)
-	return hostedMachine{machine}, err
+	return hostedMachine{machine, listener}, err
 }
 
 // hostedMachine adapts a Machine to replication.StateMachine.
-type hostedMachine struct{ machine *Machine }
+type hostedMachine struct {
+	machine  *Machine
+	listener ResultListener
+}
+
+// awaitedBatch makes a follower compute the results that a proposer would.
+type awaitedBatch struct{ *replication.Batch }
+
+func (awaitedBatch) IsProposer() bool { return true }
 
 // CommandResult is what the proposer of a command receives from its replication host.
 type CommandResult struct {
@@ -48,12 +69,23 @@ type CommandResult struct {
 }
 
 func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, error) {
+	if writerID := peekWriterID(command); !batch.IsProposer() && h.listener.IsAwaited(writerID) {
+		return nil, h.applyAwaited(batch, writerID, command)
+	}
 	results, err := h.machine.Apply(batch, command)
 	batch.RecordOutcome(h.machine.outcome)
 	if !batch.IsProposer() {
 		return nil, err
 	}
 	return CommandResult{EntryIndex: batch.Index(), Outcome: h.machine.outcome, Results: results}, err
+}
+
+func (h hostedMachine) applyAwaited(batch *replication.Batch, writerID uint64, command []byte) error {
+	results, err := h.machine.Apply(awaitedBatch{batch}, command)
+	batch.RecordOutcome(h.machine.outcome)
+	applied, stored := CommandResult{EntryIndex: batch.Index(), Outcome: h.machine.outcome, Results: results}, h.machine.storedResults
+	batch.AddCommitCallback(func() { h.listener.HandleResults(batch.Descriptor().GroupId, writerID, applied, stored) })
+	return err
 }
 
 func (h hostedMachine) Flush(batch *replication.Batch) error {

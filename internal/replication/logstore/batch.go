@@ -18,7 +18,8 @@ type Batch struct {
 	index      uint64
 	isProposer bool
 	// outcomes are those of the current entry.
-	outcomes []uint64
+	outcomes        []uint64
+	commitCallbacks []func()
 	// entryStarts has one element for each entry up to the current one.
 	entryStarts []entryStart
 	// committedRows serves PeekCommitted, and is nil until then.
@@ -48,6 +49,18 @@ func (b *Batch) Index() uint64 { return b.index }
 // IsProposer reports whether the result of the current command is delivered to a local proposer.
 // It may influence the result, but not the rows.
 func (b *Batch) IsProposer() bool { return b.isProposer }
+
+// AddCommitCallback calls callback, which must not block, once views include the batch. Only StateMachine.Apply may call it.
+func (b *Batch) AddCommitCallback(callback func()) {
+	b.commitCallbacks = append(b.commitCallbacks, callback)
+}
+
+// RunCommitCallbacks follows the commit of the batch.
+func (b *Batch) RunCommitCallbacks() {
+	for _, callback := range b.commitCallbacks {
+		callback()
+	}
+}
 
 // Set writes a row.
 func (b *Batch) Set(key, value []byte) { b.recordError(b.writes.Set(key, value, nil)) }

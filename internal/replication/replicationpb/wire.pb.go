@@ -74,6 +74,10 @@ const (
 	MessageKind_KIND_POSITION_REQUEST MessageKind = 21
 	// nonce, and the sender's last position in history. A leader adds term and commit.
 	MessageKind_KIND_POSITION_RESPONSE MessageKind = 22
+	// Subscribes the sender to the recipient's acknowledgments for 0.6 s. It needs cluster version 6.
+	MessageKind_KIND_ACKNOWLEDGMENT_REQUEST MessageKind = 30
+	// A copy of a successful append response: term, index, and the history digest at index in nonce.
+	MessageKind_KIND_ACKNOWLEDGMENT MessageKind = 31
 )
 
 // Enum value maps for MessageKind.
@@ -101,30 +105,34 @@ var (
 		20: "KIND_SUCCESSOR_RESPONSE",
 		21: "KIND_POSITION_REQUEST",
 		22: "KIND_POSITION_RESPONSE",
+		30: "KIND_ACKNOWLEDGMENT_REQUEST",
+		31: "KIND_ACKNOWLEDGMENT",
 	}
 	MessageKind_value = map[string]int32{
-		"KIND_RAFT":                 0,
-		"KIND_PROBE":                1,
-		"KIND_TERM_REQUEST":         2,
-		"KIND_TERM_RESPONSE":        3,
-		"KIND_CONFIRMATION_REQUEST": 4,
-		"KIND_VOTE_CHECK_REQUEST":   5,
-		"KIND_VOTE_CHECK_RESPONSE":  6,
-		"KIND_LOG_REGRESSED":        7,
-		"KIND_SNAPSHOT_REQUEST":     8,
-		"KIND_DESCRIPTOR_NOTICE":    9,
-		"KIND_CHECKSUM_RESULT":      10,
-		"KIND_STEP_DOWN":            12,
-		"KIND_CHECKSUM_REMINDER":    13,
-		"KIND_HISTORY_REQUEST":      14,
-		"KIND_HISTORY_RESPONSE":     15,
-		"KIND_COMPARISON_REQUEST":   16,
-		"KIND_CHECKSUM_VERDICT":     17,
-		"KIND_COMMIT_MISSING":       18,
-		"KIND_SUCCESSOR_REQUEST":    19,
-		"KIND_SUCCESSOR_RESPONSE":   20,
-		"KIND_POSITION_REQUEST":     21,
-		"KIND_POSITION_RESPONSE":    22,
+		"KIND_RAFT":                   0,
+		"KIND_PROBE":                  1,
+		"KIND_TERM_REQUEST":           2,
+		"KIND_TERM_RESPONSE":          3,
+		"KIND_CONFIRMATION_REQUEST":   4,
+		"KIND_VOTE_CHECK_REQUEST":     5,
+		"KIND_VOTE_CHECK_RESPONSE":    6,
+		"KIND_LOG_REGRESSED":          7,
+		"KIND_SNAPSHOT_REQUEST":       8,
+		"KIND_DESCRIPTOR_NOTICE":      9,
+		"KIND_CHECKSUM_RESULT":        10,
+		"KIND_STEP_DOWN":              12,
+		"KIND_CHECKSUM_REMINDER":      13,
+		"KIND_HISTORY_REQUEST":        14,
+		"KIND_HISTORY_RESPONSE":       15,
+		"KIND_COMPARISON_REQUEST":     16,
+		"KIND_CHECKSUM_VERDICT":       17,
+		"KIND_COMMIT_MISSING":         18,
+		"KIND_SUCCESSOR_REQUEST":      19,
+		"KIND_SUCCESSOR_RESPONSE":     20,
+		"KIND_POSITION_REQUEST":       21,
+		"KIND_POSITION_RESPONSE":      22,
+		"KIND_ACKNOWLEDGMENT_REQUEST": 30,
+		"KIND_ACKNOWLEDGMENT":         31,
 	}
 )
 
@@ -1043,7 +1051,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xd9\x04\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\x93\x05\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1068,7 +1076,9 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x16KIND_SUCCESSOR_REQUEST\x10\x13\x12\x1b\n" +
 	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14\x12\x19\n" +
 	"\x15KIND_POSITION_REQUEST\x10\x15\x12\x1a\n" +
-	"\x16KIND_POSITION_RESPONSE\x10\x16\"\x04\b\v\x10\v*\rKIND_DIVERGED*T\n" +
+	"\x16KIND_POSITION_RESPONSE\x10\x16\x12\x1f\n" +
+	"\x1bKIND_ACKNOWLEDGMENT_REQUEST\x10\x1e\x12\x17\n" +
+	"\x13KIND_ACKNOWLEDGMENT\x10\x1f\"\x04\b\v\x10\v*\rKIND_DIVERGED*T\n" +
 	"\n" +
 	"ProofLevel\x12\x14\n" +
 	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +
