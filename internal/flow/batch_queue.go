@@ -38,11 +38,11 @@ type Finish func() (isCongested bool)
 // BatchQueue sends a lone item at once, and paces its batches while one is in flight or the receiver is
 // congested. Its callers bound the number of items that they have outstanding.
 type BatchQueue[T any] struct {
-	config       *BatchConfig
-	pacedBatches prometheus.Counter
-	send         func(items []T, finish Finish)
-	countSenders func() int
-	depth        time.Duration
+	config             *BatchConfig
+	pacedBatches       prometheus.Counter
+	send               func(items []T, finish Finish)
+	countSenders       func() int
+	depth, maxInterval time.Duration
 
 	mutex         sync.Mutex
 	pending       []T
@@ -60,9 +60,9 @@ type BatchQueue[T any] struct {
 // NewBatchQueue returns a queue that passes batches to send, which owns items, does not block, and
 // calls finish once when the batch is answered or has failed. countSenders returns the number of
 // processes that have such a queue to the same receiver.
-func NewBatchQueue[T any](policy *Policy, depth int, send func(items []T, finish Finish), countSenders func() int) *BatchQueue[T] {
+func NewBatchQueue[T any](policy *Policy, pacing BatchPacing, send func(items []T, finish Finish), countSenders func() int) *BatchQueue[T] {
 	return &BatchQueue[T]{
-		config: &policy.IndexBatches, send: send, countSenders: countSenders, depth: time.Duration(depth),
+		config: &policy.IndexBatches, send: send, countSenders: countSenders, depth: time.Duration(pacing.Depth), maxInterval: pacing.MaxInterval,
 		pacedBatches: policy.decisions.WithLabelValues(policy.IndexRange.Name, "pace"),
 	}
 }
@@ -85,7 +85,7 @@ func (q *BatchQueue[T]) Add(item T, byteCount int) {
 }
 
 func (q *BatchQueue[T]) computeInterval() time.Duration {
-	return min(q.latency/q.depth, q.config.MaxInterval)
+	return min(q.latency/q.depth, q.maxInterval)
 }
 
 // scheduleAndUnlock sends the pending items now or sets the timer. If the window is full, it leaves
@@ -142,7 +142,7 @@ func (q *BatchQueue[T]) finishBatch(sendTime time.Time) (isCongested bool) {
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
-	q.latency += (min(latency, 2*q.depth*q.config.MaxInterval) - q.latency) / 4
+	q.latency += (min(latency, 2*q.depth*q.maxInterval) - q.latency) / 4
 	switch fairInterval := q.config.ComputeFairInterval(q.countSenders()); {
 	case latency <= q.config.SlowLatency:
 		q.penalty, q.warningTime = q.penalty/4, time.Time{}

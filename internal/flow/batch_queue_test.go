@@ -10,7 +10,7 @@ import (
 
 const roundTrip = 8 * time.Millisecond
 
-var writeDepth = DefaultConfig().IndexBatches.WriteDepth
+var writePacing = DefaultConfig().IndexBatches.Writes
 
 func newTestPolicy() *Policy { return NewPolicy(DefaultConfig(), nil) }
 
@@ -30,21 +30,21 @@ func (r *receiver) send(items []time.Time, finish Finish) {
 
 func TestQueue(t *testing.T) {
 	for name, test := range map[string]struct {
-		depth         int
+		pacing        BatchPacing
 		interval      time.Duration
 		itemBytes     int
 		maxBatchCount int
 		maxDelay      time.Duration
 	}{
-		"a lone item never waits":          {writeDepth, 2 * roundTrip, 1, 1000, 0},
-		"load shares batches":              {writeDepth, roundTrip / 100, 1, 150, roundTrip / time.Duration(writeDepth)},
-		"reads share larger batches":       {DefaultConfig().IndexBatches.ReadDepth, roundTrip / 100, 1, 120, roundTrip},
-		"a full batch is sent immediately": {writeDepth, roundTrip / 100, maxBatchBytes, 1000, 0},
+		"a lone item never waits":          {writePacing, 2 * roundTrip, 1, 1000, 0},
+		"load shares batches":              {writePacing, roundTrip / 100, 1, 150, roundTrip / time.Duration(writePacing.Depth)},
+		"reads wait briefly":               {DefaultConfig().IndexBatches.Reads, roundTrip / 100, 1, 120, 2 * time.Millisecond},
+		"a full batch is sent immediately": {writePacing, roundTrip / 100, maxBatchBytes, 1000, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var r receiver
-				queue := NewBatchQueue(newTestPolicy(), test.depth, r.send, func() int { return 1 })
+				queue := NewBatchQueue(newTestPolicy(), test.pacing, r.send, func() int { return 1 })
 				for range 1000 {
 					queue.Add(time.Now(), test.itemBytes)
 					time.Sleep(test.interval)
@@ -64,7 +64,7 @@ func TestBurstSharesOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const burstCount = 20
 		var r receiver
-		queue := NewBatchQueue(newTestPolicy(), writeDepth, r.send, func() int { return 1 })
+		queue := NewBatchQueue(newTestPolicy(), writePacing, r.send, func() int { return 1 })
 		for range burstCount {
 			for range 10 {
 				queue.Add(time.Now(), 1)
@@ -83,11 +83,11 @@ func TestBurstSharesOneBatch(t *testing.T) {
 
 func TestWritesToADistantReceiverWaitForABurstAfterALoneItem(t *testing.T) {
 	config := DefaultConfig().IndexBatches
-	for depth, expectedItemCount := range map[int]int{config.WriteDepth: 2, config.ReadDepth: 1} {
+	for pacing, expectedItemCount := range map[BatchPacing]int{config.Writes: 2, config.Reads: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			const latency, loneItemCount = 40 * time.Millisecond, 10
 			itemCounts := make(chan int, 2)
-			queue := NewBatchQueue(newTestPolicy(), depth, func(items []int, finish Finish) {
+			queue := NewBatchQueue(newTestPolicy(), pacing, func(items []int, finish Finish) {
 				itemCounts <- len(items)
 				time.AfterFunc(latency, func() { finish() })
 			}, func() int { return 1 })
@@ -100,7 +100,7 @@ func TestWritesToADistantReceiverWaitForABurstAfterALoneItem(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 			queue.Add(0, 1)
 			if actual := <-itemCounts; actual != expectedItemCount {
-				t.Errorf("depth %d: the first batch of a burst has %d items, expected %d", depth, actual, expectedItemCount)
+				t.Errorf("pacing %v: the first batch of a burst has %d items, expected %d", pacing, actual, expectedItemCount)
 			}
 			time.Sleep(2 * latency)
 		})
@@ -125,7 +125,7 @@ type sharedReceiver struct {
 func newSharedReceiver(t *testing.T, senderCount, capacity int) *sharedReceiver {
 	r := &sharedReceiver{serviceTime: time.Second / time.Duration(capacity), queues: make([]*BatchQueue[time.Time], 2*senderCount)} // For writes and for reads.
 	for i := range r.queues {
-		r.queues[i] = NewBatchQueue(newTestPolicy(), writeDepth, func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
+		r.queues[i] = NewBatchQueue(newTestPolicy(), writePacing, func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
 	}
 	t.Cleanup(func() {
 		r.mutex.Lock()
@@ -225,7 +225,7 @@ func TestBacklogForANewReceiverIsSentInTwoBatchesWithoutAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const itemCount = 100
 		batchSizes := make(chan int, itemCount)
-		queue := NewBatchQueue(newTestPolicy(), 4, func(items []int, _ Finish) { batchSizes <- len(items) }, func() int { return 30 })
+		queue := NewBatchQueue(newTestPolicy(), writePacing, func(items []int, _ Finish) { batchSizes <- len(items) }, func() int { return 30 })
 		for item := range itemCount {
 			queue.Add(item, 1)
 		}

@@ -93,14 +93,18 @@ type HedgingConfig struct {
 
 // BatchConfig has the parameters of a BatchQueue (journal/index-congestion.md).
 type BatchConfig struct {
-	// The pipeline depths under load, in batches per round trip. An item waits for at most that
-	// fraction of the observed latency, and at most MaxInterval.
-	WriteDepth, ReadDepth int
-	MaxInterval           time.Duration
+	Writes, Reads BatchPacing
 	// All senders' queues of one kind together have about SharedWindow batches in flight to a
 	// receiver, and send it SharedRate batches per second while its responses take SlowLatency.
 	SharedWindow, SharedRate int
 	SlowLatency              time.Duration
+}
+
+// BatchPacing spaces the batches of a BatchQueue under load. An item waits for at most 1/Depth of the observed latency,
+// and at most MaxInterval.
+type BatchPacing struct {
+	Depth       int
+	MaxInterval time.Duration
 }
 
 // DefaultConfig returns the parameters that every node uses.
@@ -129,6 +133,9 @@ func DefaultConfig() Config {
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,
 			ReadsPerWastedHedge: 50, MaxWastedHedges: 16, MaxSiteLatency: 150 * ms, EarlyShare: 0.2, MinEarlyDelay: 30 * ms,
 		},
-		IndexBatches: BatchConfig{WriteDepth: 4, ReadDepth: 1, MaxInterval: 8 * ms, SharedWindow: 1000, SharedRate: 2000, SlowLatency: 250 * ms},
+		IndexBatches: BatchConfig{
+			Writes: BatchPacing{Depth: 4, MaxInterval: 8 * ms}, Reads: BatchPacing{Depth: 1, MaxInterval: 2 * ms},
+			SharedWindow: 1000, SharedRate: 2000, SlowLatency: 250 * ms,
+		},
 	}
 }

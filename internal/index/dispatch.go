@@ -107,11 +107,11 @@ func (c *Client) findQueue(key queueKey) *flow.BatchQueue[*operation] {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if c.queues[key] == nil {
-		depth := c.config.Flow.IndexBatches.WriteDepth
+		pacing := c.config.Flow.IndexBatches.Writes
 		if key.class == classGet {
-			depth = c.config.Flow.IndexBatches.ReadDepth
+			pacing = c.config.Flow.IndexBatches.Reads
 		}
-		c.queues[key] = flow.NewBatchQueue(c.config.Flow, depth, func(operations []*operation, finish flow.Finish) {
+		c.queues[key] = flow.NewBatchQueue(c.config.Flow, pacing, func(operations []*operation, finish flow.Finish) {
 			c.sendQueuedBatch(key, operations, finish)
 		}, c.countGateways)
 	}
