@@ -49,21 +49,22 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config              ClientConfig
-	routes              routeCache
-	routeLookup         routeLookup
-	unreachableSince    sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
-	monitors            sync.Map // The *storeMonitor by node ID.
-	limiters            sync.Map // The *rangeLimiter by rangeVersion.
-	localStores         localStores
-	hedges              hedgePolicy
-	sequences           sequenceWindow
-	retries             *prometheus.CounterVec
-	fastestGet          atomic.Int64 // In nanoseconds; zero before the first Get.
-	fastestRemoteCommit atomic.Int64 // The same for the commits of leaders in other sites.
-	followerResults     prometheus.Counter
-	nodeCounts          atomic.Pointer[nodeCounts]
-	lastCongestion      atomic.Pointer[time.Time]
+	config                    ClientConfig
+	routes                    routeCache
+	routeLookup               routeLookup
+	unreachableSince          sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	monitors                  sync.Map // The *storeMonitor by node ID.
+	limiters                  sync.Map // The *rangeLimiter by rangeVersion.
+	localStores               localStores
+	hedges                    hedgePolicy
+	sequences                 sequenceWindow
+	retries                   *prometheus.CounterVec
+	fastestGet                atomic.Int64 // In nanoseconds; zero before the first Get.
+	fastestRemoteCommit       atomic.Int64 // The same for the commits of leaders in other sites.
+	followerResultsResumeTime atomic.Pointer[time.Time]
+	followerResults           prometheus.Counter
+	nodeCounts                atomic.Pointer[nodeCounts]
+	lastCongestion            atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*flow.BatchQueue[*operation]

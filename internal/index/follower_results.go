@@ -4,14 +4,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// minFollowerResultLatency is the time that every commit at a leader in another site must have taken, for a follower's
-// result to be worth its messages.
-const minFollowerResultLatency = 12 * time.Millisecond
+const (
+	// minFollowerResultLatency is the time that every commit at a leader in another site must have taken, for a follower's
+	// result to be worth its messages.
+	minFollowerResultLatency = 12 * time.Millisecond
+	// After a busy store has declined, the client asks no follower for about busyStorePause.
+	busyStorePause = 3 * time.Second
+)
+
+// areFollowerResultsUseful reports whether a follower answers enough earlier than the leader on leaderID, and the index can afford it.
+func (c *Client) areFollowerResultsUseful(leaderID uint32) bool {
+	resumeTime := c.followerResultsResumeTime.Load()
+	isPaused := c.isCongested() || resumeTime != nil && time.Now().Before(*resumeTime)
+	return c.fastestRemoteCommit.Load() >= int64(minFollowerResultLatency) && !isPaused && c.isInOtherSite(leaderID)
+}
 
 func (c *Client) isInOtherSite(nodeID uint32) bool {
 	nodes := c.config.Source.Map().Nodes
@@ -31,8 +43,7 @@ func (c *Client) recordCommit(nodeID uint32, latency time.Duration) {
 // decides every mutation for which the follower has no stored result. See journal/follower-commit.md.
 func (c *Client) awaitFollowerResults(monitor *storeMonitor, sent *batch) {
 	clusterMap := c.config.Source.Map()
-	if sent.operations[0].classify() != classMutation || c.fastestRemoteCommit.Load() < int64(minFollowerResultLatency) ||
-		!c.isInOtherSite(monitor.nodeID) || !clusterMap.Supports(release.FollowerCommits) || c.isCongested() {
+	if sent.operations[0].classify() != classMutation || !clusterMap.Supports(release.FollowerCommits) || !c.areFollowerResultsUseful(monitor.nodeID) {
 		return
 	}
 	request := &indexpb.AwaitResultsRequest{WriterId: c.config.WriterID, FencedIncarnation: clusterMap.GetFencedIncarnation()}
@@ -53,7 +64,9 @@ func (c *Client) awaitFollowerResults(monitor *storeMonitor, sent *batch) {
 	}
 	timeout := min(minSilence+silenceLatencyFactor*time.Duration(c.fastestRemoteCommit.Load()), attemptTimeout)
 	indexpb.AwaitResultsMethod.CallAsync(c.config.Transport, followerID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
-		if len(response.GetResults()) == len(operationIndexes) {
+		if response.GetIsBusy() {
+			c.followerResultsResumeTime.Store(new(time.Now().Add(flow.AddJitter(busyStorePause))))
+		} else if len(response.GetResults()) == len(operationIndexes) {
 			monitor.completeMutations(sent, operationIndexes, response.Results)
 		}
 	})

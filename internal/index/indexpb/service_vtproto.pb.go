@@ -586,6 +586,7 @@ func (m *Response) CloneVT() *Response {
 	}
 	r := new(Response)
 	r.CommitLatencyUs = m.CommitLatencyUs
+	r.IsBusy = m.IsBusy
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1807,6 +1808,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.CommitLatencyUs != that.CommitLatencyUs {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3859,6 +3863,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CommitLatencyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitLatencyUs))
 		i--
@@ -5232,6 +5248,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.CommitLatencyUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitLatencyUs))
+	}
+	if m.IsBusy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9772,6 +9791,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,9 @@ func (s *Server) handleAwaitResults(ctx context.Context, request *indexpb.AwaitR
 	if request.FencedIncarnation > s.fencedIncarnation.Load() {
 		return response, nil
 	}
+	if response.IsBusy = !s.admitAwait(); response.IsBusy {
+		return response, nil
+	}
 	waiter := s.resultWaiters.add(request)
 	for _, rangeID := range request.RangeIds {
 		s.host.ExpectCommands(rangeID)
