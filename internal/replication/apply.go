@@ -149,8 +149,8 @@ func (w *applyPool) applyEntries(ctx context.Context, task *applyTask) (results 
 				results = append(results, result)
 			}
 		}
-		if outcomes := batch.TakeOutcomes(); len(outcomes) > 0 {
-			h.outcomes.add(entryKey{task.descriptor.GroupId, batch.Index()}, outcomes)
+		if outcome := batch.TakeOutcome(); outcome != 0 {
+			h.outcomes.add(entryKey{task.descriptor.GroupId, batch.Index()}, outcome)
 		}
 		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
 			batch.SetEntryDigests(EntryDigests{Index: entry.GetIndex(), Before: task.applied.ChangeDigest, After: value})

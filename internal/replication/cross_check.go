@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,7 +30,7 @@ type CrossCheckMethod = rpc.Method[*pb.CrossCheckRequest, *pb.CrossCheckResponse
 // Different digests at one index prove that one of the two is wrong. The serving replica then requests a consistency
 // check, which replaces the wrong rows, and asks another peer. If that disagrees too, the read fails.
 //
-// For a command, every replica keeps a digest of its result for some seconds, and the proposer asks a peer whether it has the same.
+// For an entry, every replica keeps a digest of its results for some seconds, and the one that returns them asks a peer whether it has the same.
 //
 // See journal/cross-checks.md.
 type CrossChecker struct {
@@ -195,8 +194,8 @@ func (c *CrossChecker) handleRequest(ctx context.Context, request *pb.CrossCheck
 		if status, _ := c.host.Status(request.GroupId); !status.IsVerified {
 			return nil, fmt.Errorf("the replica of group %d is unverified", request.GroupId)
 		}
-		outcomes, err := c.host.outcomes.find(entryKey{request.GroupId, request.EntryIndex})
-		return &pb.CrossCheckResponse{HasOutcome: slices.Contains(outcomes, request.Outcome)}, err
+		outcome, err := c.host.outcomes.find(entryKey{request.GroupId, request.EntryIndex})
+		return &pb.CrossCheckResponse{HasOutcome: err == nil && outcome.digest == request.Outcome}, err
 	}
 	view, applied, err := c.host.readWithPosition(request.GroupId, request.Applied.GetIndex())
 	if err != nil {

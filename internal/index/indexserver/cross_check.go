@@ -85,10 +85,10 @@ func isSuccessExpected(clusterMap *cluster.Map, mutation *indexpb.Mutation) bool
 	return clusterMap.Version != 0 && mutation.Epoch > clusterMap.Header.CollectableEpoch && isPlainBucket
 }
 
-// crossCheckCommand fails with replication.ErrOutcomeUnknown unless a second replica has the same results.
-func (s *Server) crossCheckCommand(ctx context.Context, rangeID uint64, applied rangestate.CommandResult) error {
-	if err := s.crossChecker.CheckOutcome(ctx, rangeID, applied.EntryIndex, applied.Outcome); err != nil {
-		s.config.Logger.Debug("cross-check of an index command failed", "range", rangeID, "error", err)
+// crossCheckEntry fails with replication.ErrOutcomeUnknown unless a second replica has the same results.
+func (s *Server) crossCheckEntry(ctx context.Context, rangeID, entryIndex uint64) error {
+	if err := s.crossChecker.CheckOutcome(ctx, rangeID, entryIndex); err != nil {
+		s.config.Logger.Debug("cross-check of an index entry failed", "range", rangeID, "error", err)
 		return replication.ErrOutcomeUnknown
 	}
 	return nil

@@ -36,7 +36,7 @@ func (s *Server) handleAwaitResults(ctx context.Context, request *indexpb.AwaitR
 	var others sync.WaitGroup
 	for i, command := range waiter.commands {
 		confirm := func() {
-			if s.crossCheckCommand(ctx, command.rangeID, command.CommandResult) == nil {
+			if s.crossCheckEntry(ctx, command.rangeID, command.entryIndex) == nil {
 				for responseIndex, result := range command.resultsByResponseIndex {
 					response.Results[responseIndex] = result
 				}
@@ -62,8 +62,7 @@ type resultWaiter struct {
 
 // awaitedCommand is an applied command with results for one waiter.
 type awaitedCommand struct {
-	rangestate.CommandResult
-	rangeID                uint64
+	rangeID, entryIndex    uint64
 	resultsByResponseIndex map[int]*indexpb.Result
 }
 
@@ -117,7 +116,7 @@ func (t *resultWaiterTable) IsAwaited(writerID uint64) bool {
 }
 
 // HandleResults implements rangestate.ResultListener.
-func (t *resultWaiterTable) HandleResults(rangeID, writerID uint64, applied rangestate.CommandResult, stored []rangestate.StoredResult) {
+func (t *resultWaiterTable) HandleResults(rangeID, entryIndex, writerID uint64, stored []rangestate.StoredResult) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bySequence := t.byWriterID[writerID]
@@ -131,7 +130,7 @@ func (t *resultWaiterTable) HandleResults(rangeID, writerID uint64, applied rang
 		delete(bySequence, result.Sequence)
 		waiter := awaited.waiter
 		if waiter != lastWaiter {
-			command, lastWaiter = &awaitedCommand{applied, rangeID, map[int]*indexpb.Result{}}, waiter
+			command, lastWaiter = &awaitedCommand{rangeID, entryIndex, map[int]*indexpb.Result{}}, waiter
 			waiter.commands = append(waiter.commands, command)
 		}
 		command.resultsByResponseIndex[awaited.responseIndex] = result.Result

@@ -149,7 +149,7 @@ func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, shar
 			return
 		}
 		go func() { // This callback must not block.
-			done <- commandOutcome{admitted, results, s.crossCheckCommand(ctx, active.id, applied)}
+			done <- commandOutcome{admitted, results, s.crossCheckEntry(ctx, active.id, applied.EntryIndex)}
 		}()
 	})
 	return true

@@ -35,7 +35,7 @@ type Batch interface {
 type ResultListener interface {
 	IsAwaited(writerID uint64) bool
 	// HandleResults is called once views include the command.
-	HandleResults(rangeID, writerID uint64, applied CommandResult, stored []StoredResult)
+	HandleResults(rangeID, entryIndex, writerID uint64, stored []StoredResult)
 }
 
 // StoredResult is a result that is final for its mutation: the range repeats its status for every later attempt.
@@ -63,8 +63,7 @@ func (awaitedBatch) IsProposer() bool { return true }
 
 // CommandResult is what the proposer of a command receives from its replication host.
 type CommandResult struct {
-	EntryIndex uint64
-	Outcome    uint64           // For replication.CrossChecker.CheckOutcome.
+	EntryIndex uint64           // For replication.CrossChecker.CheckOutcome.
 	Results    []indexpb.Result // Nil if the command was damaged.
 }
 
@@ -77,14 +76,14 @@ func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, err
 	if !batch.IsProposer() {
 		return nil, err
 	}
-	return CommandResult{EntryIndex: batch.Index(), Outcome: h.machine.outcome, Results: results}, err
+	return CommandResult{EntryIndex: batch.Index(), Results: results}, err
 }
 
 func (h hostedMachine) applyAwaited(batch *replication.Batch, writerID uint64, command []byte) error {
-	results, err := h.machine.Apply(awaitedBatch{batch}, command)
+	_, err := h.machine.Apply(awaitedBatch{batch}, command)
 	batch.RecordOutcome(h.machine.outcome)
-	applied, stored := CommandResult{EntryIndex: batch.Index(), Outcome: h.machine.outcome, Results: results}, h.machine.storedResults
-	batch.AddCommitCallback(func() { h.listener.HandleResults(batch.Descriptor().GroupId, writerID, applied, stored) })
+	entryIndex, stored := batch.Index(), h.machine.storedResults
+	batch.AddCommitCallback(func() { h.listener.HandleResults(batch.Descriptor().GroupId, entryIndex, writerID, stored) })
 	return err
 }
 

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -17,8 +18,8 @@ type Batch struct {
 	descriptor *Descriptor
 	index      uint64
 	isProposer bool
-	// outcomes are those of the current entry.
-	outcomes        []uint64
+	// outcome is that of the current entry.
+	outcome         uint64
 	commitCallbacks []func()
 	// entryStarts has one element for each entry up to the current one.
 	entryStarts []entryStart
@@ -186,8 +187,8 @@ func (b *Batch) recordError(err error) {
 	}
 }
 
-// RecordOutcome keeps a digest of the current command's result, for CrossChecker.CheckOutcome on the proposer.
-func (b *Batch) RecordOutcome(digest uint64) { b.outcomes = append(b.outcomes, digest) }
+// RecordOutcome adds a digest of the current command's result to the outcome of its entry, which CrossChecker.CheckOutcome compares.
+func (b *Batch) RecordOutcome(digest uint64) { b.outcome = bits.RotateLeft64(b.outcome, 1) + digest }
 
 // BeginEntry precedes the commands of the entry at index. timeMs is its Change.TimeMs.
 func (b *Batch) BeginEntry(index uint64, timeMs int64, isProposer bool) {
@@ -205,11 +206,11 @@ func (b *Batch) EndEntries() {
 	b.entryStarts = append(b.entryStarts, entryStart{offset: b.writes.Len(), timeMs: b.entryStarts[len(b.entryStarts)-1].timeMs})
 }
 
-// TakeOutcomes returns what RecordOutcome has received since the last call.
-func (b *Batch) TakeOutcomes() []uint64 {
-	outcomes := b.outcomes
-	b.outcomes = nil
-	return outcomes
+// TakeOutcome combines what RecordOutcome has received since the last call. Zero means none.
+func (b *Batch) TakeOutcome() uint64 {
+	outcome := b.outcome
+	b.outcome = 0
+	return outcome
 }
 
 // Discard releases a batch that is not committed.

@@ -28,7 +28,7 @@ type CrossCheckRequest struct {
 	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`          // The store that the sender's descriptor lists for the recipient.
 	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                          // The sender has applied this entry, and the recipient applies it first.
 	Queries       [][]byte               `protobuf:"bytes,4,rep,name=queries,proto3" json:"queries,omitempty"`                          // Reads of the application.
-	EntryIndex    uint64                 `protobuf:"varint,5,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"` // Unless zero, the request has no queries, and asks whether a command of this entry has had outcome.
+	EntryIndex    uint64                 `protobuf:"varint,5,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"` // Unless zero, the request has no queries, and asks whether the results of this entry have the digest outcome.
 	Outcome       uint64                 `protobuf:"fixed64,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
