@@ -110,7 +110,7 @@ func (f *fixture) injectRandomFault(random *rand.Rand) {
 	}
 	time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
 	site := slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return indextest.GetSite(nodeID) != indextest.GetSite(leaderID) })
-	switch random.IntN(6) {
+	switch random.IntN(7) {
 	case 0:
 		f.Crash(leaderID)
 	case 1:
@@ -121,6 +121,8 @@ func (f *fixture) injectRandomFault(random *rand.Rand) {
 		f.Network.Partition([]uint32{leaderID}, slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID }))
 	case 4:
 		f.Network.PartitionOneWay([]uint32{leaderID}, []uint32{indextest.FirstClientID + 1, indextest.FirstClientID + 2})
+	case 5: // Followers still commit the leader's entries, of which it does not learn.
+		f.Network.PartitionOneWay(slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return slices.Contains(site, nodeID) }), []uint32{leaderID})
 	default:
 		f.Network.ResetConnections(leaderID)
 	}

@@ -59,6 +59,7 @@ func TestSimulation(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			options := clusterOptions{nodeCount: simulationNodeCount, seed: seed, maxLogBytes: 500 << (seed % 4 * 2)}
+			options.configure = func(_ uint32, config *replication.Config) { config.AllowsFollowerCommits = true }
 			runCluster(t, options, func(t *testing.T, c *testCluster) {
 				s := &simulation{testCluster: c, random: rand.New(rand.NewPCG(seed, 2)), oldDisks: map[uint32]*vfs.MemFS{}}
 				var history []operation
@@ -126,6 +127,10 @@ func (s *simulation) runQuorumReader(ctx context.Context, random *rand.Rand) (hi
 		if host == nil {
 			continue
 		}
+		if applied, err := readAppliedValue(host, op.key); err == nil {
+			// It may be stale, so it has no start. But whatever a follower has applied, it may have acknowledged.
+			history = append(history, operation{key: op.key, value: applied, endOrder: s.order.Add(1)})
+		}
 		op.startOrder = s.order.Add(1)
 		op.value, op.err = readAnyReplica(host, op.key, 200*time.Millisecond)
 		op.endOrder = s.order.Add(1)
@@ -134,6 +139,20 @@ func (s *simulation) runQuorumReader(ctx context.Context, random *rand.Rand) (hi
 		}
 	}
 	return history
+}
+
+// readAppliedValue also makes the replica commit its next entries before its leader does.
+func readAppliedValue(host *replication.Host, key string) (string, error) {
+	status, found := host.Lookup([]byte(key))
+	if !found {
+		return "", errWrongOwner
+	}
+	host.ExpectCommands(status.Descriptor.GroupId)
+	view, err := host.ReadLocal(status.Descriptor.GroupId)
+	if err != nil {
+		return "", err
+	}
+	return readAndClose(view, key)
 }
 
 // chooseLeader returns a leader of a random key, if it has one.

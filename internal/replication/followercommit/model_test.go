@@ -164,6 +164,7 @@ type model struct {
 	hasIsolatedLearner bool
 
 	predecessors        map[modelState]modelState
+	followerCommits     map[followerInput][]uint8
 	queue               []modelState
 	current             modelState
 	violation           string
@@ -177,6 +178,7 @@ func (m *model) explore() string {
 		initial.replicas[replica] = modelReplica{term: 1, isLeader: replica == 0}
 	}
 	m.predecessors, m.queue = map[modelState]modelState{initial: initial}, []modelState{initial}
+	m.followerCommits = map[followerInput][]uint8{}
 	for len(m.queue) > 0 && m.violation == "" {
 		m.current, m.queue = m.queue[0], m.queue[1:]
 		for replica := range m.replicaCount {
@@ -308,34 +310,58 @@ func (m *model) commitAsLeader(leader int) {
 	}
 }
 
-// commitAsFollower gives the tracker every combination of one acknowledgment from each replica, or none.
+// followerInput is all that the commits of a follower depend on.
+type followerInput struct {
+	follower            modelReplica
+	appliedIndex        uint8
+	acknowledgedIndexes [maxReplicaCount][maxTerm + 1]uint8
+	leaderLogs          [maxTerm + 1]modelLog
+}
+
 func (m *model) commitAsFollower(follower int, appliedIndex uint8) {
-	r := &m.current.replicas[follower]
-	if r.commitIndex == r.log.length {
+	input := followerInput{follower: m.current.replicas[follower], appliedIndex: appliedIndex, leaderLogs: m.current.leaderLogs}
+	if input.follower.commitIndex == input.follower.log.length {
 		return
 	}
+	for sender, r := range m.current.replicas {
+		input.acknowledgedIndexes[sender] = r.acknowledgedIndexes
+	}
+	indexes, found := m.followerCommits[input]
+	if !found {
+		indexes = input.listCommitIndexes()
+		m.followerCommits[input] = indexes
+	}
+	for _, index := range indexes {
+		m.followerCommitCount++
+		m.commit(follower, index)
+	}
+}
+
+// listCommitIndexes gives the tracker every combination of one acknowledgment from each replica, or none.
+func (input *followerInput) listCommitIndexes() (indexes []uint8) {
+	r, appliedIndex := &input.follower, input.appliedIndex
 	applied := modelReplica{log: r.log, commitIndex: appliedIndex}
 	f := Follower{Descriptor: applied.buildDescriptor(), Log: r.log, Term: uint64(r.term), AppliedIndex: uint64(appliedIndex), CommitIndex: uint64(r.commitIndex)}
 	tracker := Tracker{byReplicaID: map[uint64]Acknowledgment{}}
 	var selectAcknowledgments func(sender int)
 	selectAcknowledgments = func(sender int) {
-		if sender == m.replicaCount {
-			if index := tracker.FindCommitIndex(f); index > f.CommitIndex {
-				m.followerCommitCount++
-				m.commit(follower, uint8(index))
+		if sender == maxReplicaCount {
+			if index := tracker.FindCommitIndex(f); index > f.CommitIndex && !slices.Contains(indexes, uint8(index)) {
+				indexes = append(indexes, uint8(index))
 			}
 			return
 		}
 		delete(tracker.byReplicaID, uint64(sender))
 		selectAcknowledgments(sender + 1)
-		for term, lastIndex := range m.current.replicas[sender].acknowledgedIndexes {
+		for term, lastIndex := range input.acknowledgedIndexes[sender] {
 			for index := f.CommitIndex + 1; index <= uint64(lastIndex); index++ {
-				tracker.Record(uint64(sender), Acknowledgment{uint64(term), index, m.current.leaderLogs[term].HistoryDigest(index)})
+				tracker.Record(uint64(sender), Acknowledgment{uint64(term), index, input.leaderLogs[term].HistoryDigest(index)})
 				selectAcknowledgments(sender + 1)
 			}
 		}
 	}
 	selectAcknowledgments(0)
+	return indexes
 }
 
 // checkReads requires that a read which arrives at replica now would wait for the last write that any replica has applied.
