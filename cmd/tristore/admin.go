@@ -53,7 +53,7 @@ func newAdminCommand() *cobra.Command {
 		newRangesCommand(flags), newSplitCommand(flags), newSettingsCommand(flags), newKeysCommand(flags),
 		newSafeToStopCommand(flags), newSafeToRemoveCommand(flags), newMaintenanceCommand(flags), newDrainCommand(flags),
 		newActivateCommand(flags), newRemoveCommand(flags), newSiteLostCommand(flags), newGrowthCommand(flags), newAttestCommand(flags),
-		newRecoverCommand(flags), newUndeleteCommand(flags), newTimeCommand(flags),
+		newRecoverCommand(flags), newUndeleteCommand(flags), newMasterKeyCommand(flags), newTimeCommand(flags),
 		newLocateCommand(flags), newVerifyCommand(flags), newDamagedCommand(flags), newAuditCommand(flags), newEraseCommand(flags),
 	)
 	command.Long = `Inspect and operate a cluster.

@@ -85,7 +85,7 @@ It uses the admin certificate in the security directory, and works without a con
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
-	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys that root-key.json does not decrypt, and print a new administrator's key")
+	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys and the objects that the key files do not decrypt, and print a new administrator's key")
 	command.Flags().BoolVar(&trustsSingleSurvivor, "trust-single-survivor", false, "copy the rows of the newest surviving replica although nothing confirms them")
 	command.Flags().Var(&history, "history", historyFlagUsage)
 	addLostFlag(command, flags, &lostNodeNames)
@@ -293,6 +293,6 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 		fmt.Fprintln(output, "  WARNING: the log has two histories, as after a restore from copies. Only one was recovered; the writes of the other are missing, whatever the recovery point.")
 	}
 	if result.LostAccessKeyCount > 0 {
-		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. Write the new root key above to that file.\n", result.LostAccessKeyCount)
+		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another key file, and are lost. Write the new root key above to root-key.json.\n", result.LostAccessKeyCount)
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,7 @@ func printStatus(output io.Writer, report statusReport) {
 	if report.Control.Reachable {
 		fields.addField("Redundancy", "%s", describeMargins(redundancy))
 		fields.addField("Recovery", "the last verified recovery point is %.0f s old", report.Recovery.PointAgeSeconds)
+		fields.addField("Master key", "%s", cmp.Or(report.Recovery.MasterKeyID, "none is active; see 'tristore admin master-key --help'"))
 		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 		fields.addField("Control", "%s, leader %s", formatVoters(report.Control.VotersUp), report.Control.Leader)
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))

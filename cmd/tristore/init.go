@@ -39,13 +39,17 @@ Issued %[4]d certificates in %[5]s.
 The root key, for administration, is in %[6]s.
 %[7]s
 Copy to each node: the cluster file, ca.crt, NAME.crt and NAME.key; to nodes with the control role,
-root-key.json too. Keep ca.key and admin.key off the nodes. Then run on each node:
+root-key.json too; to gateway and control nodes, master-key.json.
+Keep ca.key and admin.key off the nodes. Then run on each node:
 
   tristore server --config %[1]s --node NAME
 
 A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log
 for a file that permits the creation.
 `, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath(), s3KeyNotice)
+			if _, err := os.Stat(cluster.MasterKeyPath()); err == nil {
+				fmt.Fprint(command.OutOrStdout(), "\n", formatBackupWarning(cluster.MasterKeyPath()))
+			}
 			return nil
 		},
 	}

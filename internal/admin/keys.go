@@ -153,6 +153,7 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 		if state.CountActiveKeys(m) >= state.MaxActiveKeys {
 			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, state.MaxActiveKeys)
 		}
+		key.WrappedSecret, key.SecretDigest = nil, nil
 		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
 		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, checkGrant(ctx, m, key)
 	})

@@ -31,6 +31,8 @@ type DeletionState struct {
 	// UnarchivedSinceMs, unless it is zero, is the cluster time from which late recovery points may lack changes. It is
 	// the knowledge of the leader alone.
 	UnarchivedSinceMs int64
+	// ClusterKeyIDs are those of the key ring.
+	ClusterKeyIDs []uint64
 }
 
 // NewDeletionState indexes rows by ID.

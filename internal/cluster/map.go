@@ -19,6 +19,10 @@ type Map struct {
 	Cells      map[uint32]*clusterpb.Cell
 	Buckets    map[uint64]*clusterpb.Bucket
 	AccessKeys map[string]*clusterpb.AccessKey
+	// MasterKey is nil until one is active.
+	MasterKey *clusterpb.MasterKey
+	// KeyRing is nil until the cluster encrypts, and on a node that gets no secrets.
+	KeyRing *clusterpb.KeyRing
 
 	bucketsByName map[string]*clusterpb.Bucket
 }
@@ -42,6 +46,8 @@ func (m *Map) Apply(update *clusterpb.MapUpdate) (*Map, error) {
 	if update.Header != nil {
 		next.Header = update.Header
 	}
+	next.MasterKey = cmp.Or(update.MasterKey, m.MasterKey)
+	next.KeyRing = cmp.Or(update.KeyRing, m.KeyRing)
 	next.Nodes = mergeEntities(m.Nodes, update.Nodes, (*clusterpb.Node).GetId)
 	next.Drives = mergeEntities(m.Drives, update.Drives, (*clusterpb.Drive).GetId)
 	next.Groups = mergeEntities(m.Groups, update.Groups, (*clusterpb.Group).GetId)
@@ -75,6 +81,12 @@ func (m *Map) BuildUpdate(baseVersion uint64) *clusterpb.MapUpdate {
 	}
 	if baseVersion == 0 || m.Header.ModifiedVersion > baseVersion {
 		update.Header = m.Header
+	}
+	if m.MasterKey.GetModifiedVersion() > baseVersion {
+		update.MasterKey = m.MasterKey
+	}
+	if m.KeyRing.GetModifiedVersion() > baseVersion {
+		update.KeyRing = m.KeyRing
 	}
 	update.Nodes = selectModified(m.Nodes, baseVersion)
 	update.Drives = selectModified(m.Drives, baseVersion)

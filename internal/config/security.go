@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/tristore/tristore/internal/pki"
@@ -37,10 +36,7 @@ func (c *Cluster) RootKeyPath() string { return filepath.Join(c.SecurityDirector
 
 // LoadRootKey reads the root key, which the control nodes need to create the cluster.
 func (c *Cluster) LoadRootKey() (RootKey, error) {
-	contents, err := os.ReadFile(c.RootKeyPath())
-	if err == nil {
-		err = pki.ProtectSecretFile(c.RootKeyPath())
-	}
+	contents, err := readSecretFile(c.RootKeyPath())
 	if err != nil {
 		return RootKey{}, fmt.Errorf("load root key: %w", err)
 	}
@@ -56,7 +52,7 @@ func (c *Cluster) LoadRootKey() (RootKey, error) {
 }
 
 // InitializeSecurity creates whatever the security directory lacks: the certificate authority, the
-// root key with a CreationPermit, and the certificates of the nodes and of the command-line tools. It replaces nothing,
+// root key with a CreationPermit and a master key, and the certificates of the nodes and of the command-line tools. It replaces nothing,
 // and returns the names of the identities that received a certificate.
 func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	if err := c.checkCertifiedSites(); err != nil {
@@ -72,6 +68,12 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 		}
 		if err := c.GetCreationPermit().Issue(); err != nil {
 			return nil, err
+		}
+		// Only a new cluster gets one. An existing cluster may have one elsewhere, and a new file would overwrite the copies on its nodes.
+		if _, err := c.LoadMasterKey(); errors.Is(err, fs.ErrNotExist) {
+			if _, err := c.GenerateMasterKey(nil); err != nil {
+				return nil, err
+			}
 		}
 		err = c.writeInitialKeys()
 	}

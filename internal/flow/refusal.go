@@ -37,6 +37,7 @@ var (
 	ErrControlUnavailable = defineRefusal("control_unavailable", "the control group has no reachable leader")
 	ErrConcurrentChange   = defineRefusal("concurrent_change", "the object or its bucket was replaced during the request")
 	ErrLeaseExpired       = defineRefusal("lease_expired", "the upload's epoch lease expired before its commit")
+	ErrMasterKeyWrong     = defineRefusal("master_key_wrong", "the gateway's master-key.json is missing, or is not that of the cluster")
 	ErrShuttingDown       = defineRefusal("shutting_down", "the gateway is shutting down")
 	ErrTimeout            = defineRefusal("timeout", "a step of the request timed out")
 )

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/pki"
@@ -37,7 +38,9 @@ type Environment struct {
 	// RootKey is required on nodes with the control role.
 	RootKey config.RootKey
 	// LoadRootKey, if set, reads the file of RootKey again.
-	LoadRootKey    func() (config.RootKey, error)
+	LoadRootKey func() (config.RootKey, error)
+	// LoadMasterKey, if set, reads master-key.json. Its error wraps fs.ErrNotExist if there is none.
+	LoadMasterKey  func() (*encryption.MasterKey, error)
 	CreationPermit identity.CreationPermit
 	// IndexFS holds the node's index directory.
 	IndexFS vfs.FS
@@ -75,6 +78,7 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		}
 		return tcp.Listen(address)
 	}
+	environment.LoadMasterKey = cluster.LoadMasterKey
 	environment.CreationPermit = cluster.GetCreationPermit()
 	environment.IsMountPoint = func(path string) bool { return drivefs.OS(path).IsMountPoint() }
 	environment.LockDirectories = func(isInUse func(string) bool) (func(), error) {

@@ -82,6 +82,7 @@ type Node struct {
 	indexBackup        *backup.Service
 	controlBackup      *backup.Service
 	secretCipher       *backup.SecretCipher
+	masterKey          atomic.Pointer[masterKeyState]
 	adminService       *admin.Service
 	erasureReports     maintenance.ErasureReports
 	repairService      *repair.Service
@@ -133,9 +134,10 @@ func (n *Node) start() (err error) {
 	if err := n.startClients(); err != nil {
 		return err
 	}
-	if err := n.newBackupServices(); err != nil {
+	if err := n.followKeyFiles(); err != nil {
 		return err
 	}
+	n.newBackupServices()
 	if n.self.HasRole(config.RoleControl) {
 		if err := n.startControl(); err != nil {
 			return err
@@ -266,6 +268,7 @@ func (n *Node) buildReport() controlclient.Report {
 		}
 	}
 	report.SlowSites = n.peers.ListSlowSites()
+	report.Keys = n.masterKey.Load().report
 	report.IndexSpace = n.measureIndexSpace()
 	_, report.IndexFailure = n.indexStore.Load()
 	_, report.ControlFailure = n.controlStore.Load()

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ var (
 // not stopping. A gateway must also accept connections and reach the cluster, which can take 1.5 s to disprove.
 func (n *Node) CheckReady() error {
 	clusterMap := n.Control.Map()
-	refusal := n.Control.Refusal()
+	refusal := cmp.Or(n.Control.Refusal(), n.checkMasterKey(n.getMasterKey()))
 	switch {
 	case n.isStopping.Load():
 		return errors.New("the node is shutting down")
@@ -52,6 +53,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("the index has not been created yet")
 	case len(clusterMap.Groups) == 0:
 		return errors.New("no placement group has been created yet")
+	case clusterMap.IsEncrypted() && keyring.FindWriteKey(clusterMap) == nil:
+		return errors.New("the first cluster key is not stored on the data drives yet")
 	case clusterMap.Nodes[n.self.ID()].GetAddress() != n.mapNode.Address:
 		return errors.New("the cluster map does not have the node's address yet")
 	case n.driveService != nil && len(n.driveService.Reports()) < len(n.self.Drives):

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -72,6 +73,8 @@ func (n *Node) startControl() error {
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:      n.controlBackup,
 			Drives:        n.Drives,
+			GetMasterKey:  n.getMasterKey,
+			KeyArchive:    n.controlBackup,
 			FlushGroupLog: n.controlBackup.FlushGroupLog,
 			FenceGroup:    repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Logger:        n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
@@ -169,6 +172,7 @@ func (n *Node) startGateway() error {
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
 	buckets := budgetedBuckets{n.Control, n.Control.Map, computeBucketBudget(int64(n.self.MemoryLimit))}
+	keys := &keyring.Cache{Source: n.Control, GetMasterKey: n.getMasterKey}
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: buckets, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
@@ -178,7 +182,7 @@ func (n *Node) startGateway() error {
 	})
 	n.startConfigurationRetries()
 	options := s3.Options{
-		Store: n.Store, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
+		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,

@@ -95,7 +95,7 @@ func (r *baseReader) decryptPage(page *recoverypb.SurvivorPage) (*recoverypb.Sur
 	decrypted := &recoverypb.SurvivorPage{NextKey: page.NextKey}
 	return decrypted, backup.VisitChanges(page.Rows, func(row replication.Change) error {
 		value, err := r.cipher.DecryptRow(row.Key, row.Value)
-		if err != nil || r.cipher == nil && state.IsAccessKeyRow(row.Key) {
+		if err != nil || r.cipher == nil && state.IsSecretRow(row.Key) {
 			value = nil
 		}
 		decrypted.Rows = backup.AppendChange(decrypted.Rows, replication.Change{Kind: row.Kind, Key: row.Key, Value: value})

@@ -102,12 +102,12 @@ func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed su
 	return clusterMap, mayMixHistories, err
 }
 
-// readMap returns the map of a history of control, without the access keys.
+// readMap returns the map of a history of control, without the access keys and the master key.
 func (h *history) readMap(ctx context.Context) (*cluster.Map, error) {
 	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
 	var encoded []byte
 	err := h.scanLatest(ctx, h.bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
-		if !state.IsAccessKeyRow(key) {
+		if !state.IsSecretRow(key) {
 			encoded = append(encoded, value...)
 		}
 	})

@@ -19,7 +19,7 @@ type Result struct {
 	Gaps []string `json:"gaps,omitempty"`
 	// UndecodableStripes lists the stripes of the log that may hold changes after Point, of any key.
 	UndecodableStripes []string `json:"undecodable_stripes,omitempty"`
-	// LostAccessKeyCount counts the access keys that the root key of the control node could not decrypt.
+	// LostAccessKeyCount counts the access keys that the key files of the control node could not decrypt.
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
 	// MayMixHistories reports that some rows can belong to the history that was discarded after a contradiction.
 	MayMixHistories bool `json:"may_mix_histories,omitempty"`

@@ -83,7 +83,7 @@ type Config struct {
 	Directory string
 	// Stores holds those of the node's roles, by the name of their directory.
 	Stores map[string]Store
-	// Cipher comes from root-key.json.
+	// Cipher comes from root-key.json and master-key.json.
 	Cipher *backup.SecretCipher
 	// GetClusterVersion also works without a control leader, on a node with a control replica.
 	GetClusterVersion func() release.Version
@@ -199,6 +199,10 @@ type restoration struct {
 	host     *replication.Host
 	request  *recoverypb.RestoreRequest
 	response *recoverypb.RestoreResponse
+	// inventory has the recovery extents, also for a base that ignores the log.
+	inventory archive.Inventory
+	// secretErr is that of the first row that could not be decrypted.
+	secretErr error
 }
 
 func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.RestoreRequest) (*recoverypb.RestoreResponse, error) {
@@ -217,6 +221,7 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	if err != nil {
 		return nil, err
 	}
+	r.inventory = inventory
 	source := baseReader{transport: s.config.Transport, schema: schema, cipher: s.config.Cipher}
 	err = r.restoreBases(ctx, source, slices.DeleteFunc(slices.Clone(request.Bases), func(base *recoverypb.Base) bool { return !base.IgnoresLog }))
 	if err == nil {
@@ -330,7 +335,7 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 		return h.scanLatest(ctx, base, keys, span, func(key, value []byte) {
 			value, err := secretCipher.DecryptRow(key, value)
 			if err != nil {
-				r.response.LostAccessKeyCount++
+				r.discardSecretRow(key, err)
 				return
 			}
 			set(key, value)
@@ -338,10 +343,7 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 		})
 	}
 	if r.request.IsDryRun {
-		if err := spec.ScanRows(state.GetMapSpan(), func(_, _ []byte) {}); err != nil {
-			return err
-		}
-		return r.checkAccessKeys()
+		return r.checkKeyFiles(ctx, spec)
 	}
 	if err := r.host.RestoreGroup(spec); err != nil {
 		return err
@@ -356,24 +358,17 @@ func (r *restoration) finishControl(ctx context.Context, batch *replication.Batc
 		Incarnation:  replication.GetIncarnation(r.request.Template.Generation),
 		StorageNodes: r.request.StorageNodes,
 		NewestGroups: r.request.PlacementGroups,
+		MergeKeys:    func(restored *clusterpb.MapUpdate) error { return r.mergeKeyRings(ctx, restored) },
 		ListNewerExtents: func(afterSequence uint64) (state.DriveListing, error) {
 			inventory, err := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
 			return state.DriveListing{FilesByExtent: inventory.Shards, SlotFileCounts: inventory.SlotFileCounts}, err
 		},
 	}
-	if err := r.checkAccessKeys(); err != nil {
+	if err := r.checkLostSecret(r.secretErr); err != nil {
 		return err
 	}
 	if r.response.LostAccessKeyCount > 0 {
 		completion.AccessKeys = []*clusterpb.AccessKey{r.request.ReplacementKey}
 	}
 	return state.FinishRecovery(batch, completion)
-}
-
-func (r *restoration) checkAccessKeys() error {
-	if r.response.LostAccessKeyCount > 0 && r.request.ReplacementKey == nil {
-		return fmt.Errorf("%d access keys were saved under another root-key.json; copy that file to the running control nodes and repeat the recovery, "+
-			"or add --discard-access-keys if no copy exists", r.response.LostAccessKeyCount)
-	}
-	return nil
 }

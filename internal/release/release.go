@@ -85,6 +85,8 @@ const SealedPayloads = Release050
 
 // ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
 const ExtraMirroredParity = Release050
+// Encryption adds the master key, the key ring and its archive, wrapped secrets, and the envelopes of rows.
+const Encryption = Release050
 
 // BackgroundOrder adds the I/O class of moves, the margins and minimum rates in the requests of rebuilds, rebuild_deadline,
 // relayed triples, and the methods repair.FetchSum and drive.ProbeLink.

@@ -152,7 +152,11 @@ func (r *request) checkAccess(verifySignature func(secretKey string) error) erro
 		if r.accessKey == nil || r.accessKey.Revoked {
 			return errInvalidAccessKeyID
 		}
-		if err := verifySignature(r.accessKey.Secret); err != nil {
+		secret, err := r.keys.DecryptSecret(r.accessKey)
+		if err != nil {
+			return err
+		}
+		if err := verifySignature(secret); err != nil {
 			return err
 		}
 		if r.accessKey.ReadOnlyAdmin {

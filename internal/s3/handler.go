@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
@@ -22,6 +23,7 @@ import (
 // handler holds what all requests of a server share.
 type handler struct {
 	store             *object.Store
+	keys              *keyring.Cache
 	source            cluster.Source
 	buckets           cluster.BucketTable
 	region            string
@@ -47,6 +49,7 @@ func newHandler(options Options) *handler {
 	policy := options.Flow.OrDefault()
 	h := &handler{
 		store:    options.Store,
+		keys:     options.Keys,
 		source:   options.Source,
 		buckets:  options.Buckets,
 		region:   cmp.Or(options.Region, defaultRegion),

@@ -20,15 +20,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/trace"
 )
 
-// Options configures a Server. Store, Source and Buckets are required.
+// Options configures a Server. Store, Keys, Source and Buckets are required.
 type Options struct {
 	Store   *object.Store
+	Keys    *keyring.Cache
 	Source  cluster.Source
 	Buckets cluster.BucketTable
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.

@@ -25,6 +25,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/rpc/simnet"
@@ -60,6 +61,9 @@ type Options struct {
 	ChangeBufferBytes int
 	// RootKey is random by default.
 	RootKey config.RootKey
+	// MasterKey is random by default. With OmitsMasterKey, the default is none, as after an upgrade.
+	MasterKey      *encryption.MasterKey
+	OmitsMasterKey bool
 	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
 	// the same options.
 	RestoreDisks func(member *config.Node, disks Disks) error
@@ -92,6 +96,7 @@ type Cluster struct {
 	random         *rand.Rand
 	machines       []*machine
 	creationPermit creationPermit
+	masterKeys     masterKeyFiles
 	// writtenRootKey is nil until WriteRootKeyFile is called.
 	writtenRootKey atomic.Pointer[config.RootKey]
 }
@@ -122,6 +127,7 @@ func New(t testing.TB, options Options) *Cluster {
 		logger: slog.New(slog.NewTextHandler(options.Log, &slog.HandlerOptions{Level: options.LogLevel})),
 	}
 	c.setSiteLatency()
+	c.createMasterKeyFiles()
 	for i := range file.Nodes {
 		c.machines = append(c.machines, &machine{disks: c.NewEmptyDisks(i)})
 		if options.RestoreDisks != nil {
@@ -273,6 +279,7 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
 		RootKey: rootKey, LoadRootKey: c.makeRootKeyLoader(rootKey), IndexFS: indexFS, Now: time.Now,
+		LoadMasterKey:  func() (*encryption.MasterKey, error) { return c.masterKeys.loadKey(index) },
 		CreationPermit: &c.creationPermit,
 		MemTableBytes:  cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
 		ChangeBufferBytes: c.options.ChangeBufferBytes, Logger: c.logger.With("at", member.Name),

@@ -40,6 +40,8 @@ type RecoveryStatus struct {
 	Enabled bool `json:"enabled"`
 	// PointAgeSeconds is the age of the oldest change that the last verified recovery point lacks.
 	PointAgeSeconds float64 `json:"point_age_seconds"`
+	// MasterKeyID is that of the active master key, or empty.
+	MasterKeyID string `json:"master_key_id"`
 }
 
 // VersionStatus is the progress of an upgrade.

@@ -69,6 +69,7 @@ type Report struct {
 	IndexFailure, ControlFailure error
 	IndexSpace                   *controlpb.IndexSpace
 	Contradiction                controlpb.Contradiction
+	Keys                         *controlpb.KeyReport
 	PartialProgress              *controlpb.PartialProgress
 	ErasureReports               []*clusterpb.ErasureReport
 }

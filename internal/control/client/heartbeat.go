@@ -108,6 +108,7 @@ func (c *Client) sendHeartbeat() error {
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()
 		request.Drives = report.Drives
+		request.Keys = report.Keys
 		request.IndexSpace = report.IndexSpace
 		request.SlowSites = report.SlowSites
 		request.RecoveryLagMs = report.RecoveryLagMs

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/release"
 )
@@ -22,6 +23,9 @@ func (c *Client) CheckVersion() error {
 
 // GetClusterVersion returns that of the cached map or, if it is newer, of the local control replica.
 func (c *Client) GetClusterVersion() release.Version { return c.getNewestMap().ClusterVersion() }
+
+// GetActiveMasterKey returns that of the cached map or, if it is newer, of the local control replica. It may be nil.
+func (c *Client) GetActiveMasterKey() *clusterpb.MasterKey { return c.getNewestMap().MasterKey }
 
 func (c *Client) registerVersionMetrics() {
 	factory := promauto.With(c.config.Registerer)

@@ -1273,6 +1273,7 @@ type HeartbeatRequest struct {
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
 	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
+	Keys             *KeyReport       `protobuf:"bytes,76,opt,name=keys,proto3" json:"keys,omitempty"`                                                    // From gateway and control nodes.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1485,6 +1486,13 @@ func (x *HeartbeatRequest) GetHasRecoveryFence() bool {
 func (x *HeartbeatRequest) GetIndexSpace() *IndexSpace {
 	if x != nil {
 		return x.IndexSpace
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetKeys() *KeyReport {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -2155,6 +2163,59 @@ func (x *NodeStatus) GetClockOffsetMs() int64 {
 	return 0
 }
 
+// KeyReport describes the master-key.json of a node.
+type KeyReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MasterKeyIds  []uint64               `protobuf:"fixed64,1,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"` // The encryption.KeyID of the key and of its predecessors, newest first.
+	Failure       string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`                                          // Why the file cannot be read. Empty if it is absent.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyReport) Reset() {
+	*x = KeyReport{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyReport) ProtoMessage() {}
+
+func (x *KeyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyReport.ProtoReflect.Descriptor instead.
+func (*KeyReport) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeyReport) GetMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.MasterKeyIds
+	}
+	return nil
+}
+
+func (x *KeyReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
@@ -2264,7 +2325,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xa1\t\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xd2\t\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2299,7 +2360,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +
 	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
-	"indexSpaceB\x10\n" +
+	"indexSpace\x12/\n" +
+	"\x04keys\x18L \x01(\v2\x1b.tristore.control.KeyReportR\x04keysB\x10\n" +
 	"\x0e_boot_clock_ns\"x\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
@@ -2373,7 +2435,10 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\x03R\tsilenceMs\x12I\n" +
 	"\x0elast_heartbeat\x18\x03 \x01(\v2\".tristore.control.HeartbeatRequestR\rlastHeartbeat\x12&\n" +
-	"\x0fclock_offset_ms\x18\x04 \x01(\x03R\rclockOffsetMs*[\n" +
+	"\x0fclock_offset_ms\x18\x04 \x01(\x03R\rclockOffsetMs\"K\n" +
+	"\tKeyReport\x12$\n" +
+	"\x0emaster_key_ids\x18\x01 \x03(\x06R\fmasterKeyIds\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure*[\n" +
 	"\rContradiction\x12\x19\n" +
 	"\x15CONTRADICTION_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12CONTRADICTION_NONE\x10\x01\x12\x17\n" +
@@ -2392,7 +2457,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
@@ -2420,48 +2485,50 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*OpenEpochs)(nil),              // 23: tristore.control.OpenEpochs
 	(*PartialProgress)(nil),         // 24: tristore.control.PartialProgress
 	(*NodeStatus)(nil),              // 25: tristore.control.NodeStatus
-	nil,                             // 26: tristore.control.Status.OpenEpochsEntry
-	(*clusterpb.MapUpdate)(nil),     // 27: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 28: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 29: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 30: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 31: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 32: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 33: tristore.cluster.GroupSummary
+	(*KeyReport)(nil),               // 26: tristore.control.KeyReport
+	nil,                             // 27: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),     // 28: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 29: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 30: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 31: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 32: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 33: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 34: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	27, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	28, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	7,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	28, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	28, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	29, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	29, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	9,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	8,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
 	4,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
 	3,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
-	29, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	30, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	10, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	28, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	29, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	13, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	30, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	31, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	31, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	32, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	32, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	33, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
 	24, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
 	15, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	13, // 19: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	28, // 20: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	33, // 21: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	25, // 22: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	24, // 23: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	26, // 24: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
-	16, // 25: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	23, // 26: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
+	13, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	29, // 21: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	34, // 22: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	25, // 23: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	24, // 24: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	27, // 25: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	16, // 26: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	23, // 27: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2488,7 +2555,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,7 +102,8 @@ type DeletionState struct {
 	LastExtentSequence       uint64                  `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
 	LastBucketId             uint64                  `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
 	// Unless it is zero, the recovery points are late, and may lack the changes from this cluster time on.
-	UnarchivedSinceMs int64 `protobuf:"varint,7,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"`
+	UnarchivedSinceMs int64    `protobuf:"varint,7,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"`
+	ClusterKeyIds     []uint64 `protobuf:"fixed64,60,rep,packed,name=cluster_key_ids,json=clusterKeyIds,proto3" json:"cluster_key_ids,omitempty"` // Those of the key ring, which needs release.Encryption.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -200,6 +201,13 @@ func (x *DeletionState) GetUnarchivedSinceMs() int64 {
 	return 0
 }
 
+func (x *DeletionState) GetClusterKeyIds() []uint64 {
+	if x != nil {
+		return x.ClusterKeyIds
+	}
+	return nil
+}
+
 var File_internal_control_controlpb_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
@@ -211,7 +219,7 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xe2\x03\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\x8a\x04\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
@@ -221,7 +229,8 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
 	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +
 	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketId\x12.\n" +
-	"\x13unarchived_since_ms\x18\a \x01(\x03R\x11unarchivedSinceMsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
+	"\x13unarchived_since_ms\x18\a \x01(\x03R\x11unarchivedSinceMs\x12&\n" +
+	"\x0fcluster_key_ids\x18< \x03(\x06R\rclusterKeyIdsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (
 	file_internal_control_controlpb_deletion_proto_rawDescOnce sync.Once

@@ -65,6 +65,11 @@ func (m *DeletionState) CloneVT() *DeletionState {
 		}
 		r.Extents = tmpContainer
 	}
+	if rhs := m.ClusterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ClusterKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -153,6 +158,15 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	}
 	if this.RecoveryPointAgeMs != that.RecoveryPointAgeMs {
 		return false
+	}
+	if len(this.ClusterKeyIds) != len(that.ClusterKeyIds) {
+		return false
+	}
+	for i, vx := range this.ClusterKeyIds {
+		vy := that.ClusterKeyIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.ClockHistory.EqualVT(that.ClockHistory) {
 		return false
@@ -272,6 +286,17 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if len(m.ClusterKeyIds) > 0 {
+		for iNdEx := len(m.ClusterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RecoveryPointAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryPointAgeMs))
 		i--
@@ -385,6 +410,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.RecoveryPointAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointAgeMs))
+	}
+	if len(m.ClusterKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ClusterKeyIds)*8)) + len(m.ClusterKeyIds)*8
 	}
 	if m.ClockHistory != nil {
 		l = m.ClockHistory.SizeVT()
@@ -771,6 +799,58 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ClusterKeyIds = append(m.ClusterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ClusterKeyIds) == 0 {
+					m.ClusterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ClusterKeyIds = append(m.ClusterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterKeyIds", wireType)
 			}
 		case 71:
 			if wireType != 2 {

@@ -3,13 +3,16 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -37,7 +40,11 @@ func (s *Server) createGroup(ctx context.Context, host *replication.Host) error 
 	voters := schedule.ChooseInitialVoters(seeds)
 	cells := schedule.FormInitialCells(seeds)
 	spec := replication.BootstrapSpec{GroupID: control.GroupID, WriteInitialRows: func(batch *replication.Batch) error {
-		return state.WriteInitialRows(batch, s.buildInitialMap(voters, cells))
+		initial := s.buildInitialMap(voters, cells)
+		if err := s.addInitialKeys(initial); err != nil {
+			return err
+		}
+		return state.WriteInitialRows(batch, initial)
 	}}
 	for _, voter := range voters {
 		spec.Members = append(spec.Members, replication.Member{NodeID: voter.ID, Site: voter.Site})
@@ -56,7 +63,7 @@ func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.No
 			Settings:     cmp.Or(s.config.Settings, cluster.DefaultSettings()),
 		},
 		Nodes:      s.config.Client.Config().Seeds,
-		AccessKeys: s.config.AccessKeys,
+		AccessKeys: slices.Clone(s.config.AccessKeys),
 	}
 	// Otherwise a node that never starts, or hold_cluster_version, would keep the baseline.
 	initial.Header.ClusterVersion = s.config.Client.Config().Node.Binary.GetNewestVersion()
@@ -67,4 +74,23 @@ func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.No
 		initial.Cells = append(initial.Cells, &clusterpb.Cell{Id: uint32(index + 1), NodeIds: placement.CollectIDs(members)})
 	}
 	return initial
+}
+
+// addInitialKeys activates the local master key, if there is one, so that a new cluster never stores a secret or an object
+// in clear text. It needs no proof from the other nodes, because no data depends on another key.
+func (s *Server) addInitialKeys(initial *clusterpb.MapUpdate) (err error) {
+	if s.config.GetMasterKey == nil || release.Version(initial.Header.ClusterVersion) < release.Encryption {
+		return nil
+	}
+	file := s.config.GetMasterKey()
+	if file == nil {
+		return nil
+	}
+	if initial.MasterKey, err = keyring.DescribeMasterKey(file, file.ID()); err != nil {
+		return err
+	}
+	if initial.KeyRing, err = keyring.AppendNewKey(nil, initial.MasterKey); err != nil {
+		return err
+	}
+	return keyring.EncryptSecrets(initial.AccessKeys, initial.MasterKey)
 }

@@ -80,6 +80,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })
+		goroutines.Go(func() { l.runKeyRing(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {
@@ -124,6 +125,9 @@ func (l *leader) readExtents(ctx context.Context, read func(state.Lister) error)
 
 func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
 	command.FormatVersion, command.NowMs = state.FormatVersion, l.timeSource.Now().UnixMilli()
+	if err := l.encryptSecrets(command); err != nil {
+		return nil, err
+	}
 	if command.Checksum == 0 && l.getMap().Supports(release.CommandChecksums) {
 		command.Checksum = command.ComputeChecksum()
 	}

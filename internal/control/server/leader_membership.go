@@ -66,6 +66,7 @@ func (l *leader) runMembership(ctx context.Context) {
 				timing.Notify(l.growthWake)
 			}
 		}
+		l.activateMasterKey(ctx, observation)
 		l.progress.addSample(observation)
 		timing.WaitForWakeup(ctx, membershipInterval, l.membershipWake)
 	}

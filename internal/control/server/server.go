@@ -20,6 +20,7 @@ import (
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
@@ -62,6 +63,10 @@ type Config struct {
 	SiteNames  [cluster.SiteCount]string
 	Settings   *clusterpb.Settings
 	AccessKeys []*clusterpb.AccessKey
+
+	// GetMasterKey returns that of the node's file, or nil. It and KeyArchive are required if any node has a master key.
+	GetMasterKey func() *encryption.MasterKey
+	KeyArchive   KeyArchive
 
 	// Drives lists the shard files for the check for a rollback, which nil omits.
 	Drives *drive.Client

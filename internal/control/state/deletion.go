@@ -26,7 +26,13 @@ func ReadDeletionState(reader Reader, request *controlpb.DeletionStateRequest) (
 	if len(entities.Groups) > 0 {
 		result.Group = entities.Groups[0]
 	}
-	var err error
+	ring, err := ReadKeyRing(reader)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range ring.GetKeys() {
+		result.ClusterKeyIds = append(result.ClusterKeyIds, key.Id)
+	}
 	result.Extents, err = ReadExtents(reader, request.ExtentIds)
 	return result, err
 }

@@ -41,6 +41,8 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkHeader(current.Header, change.Header, current.Version),
 		checkRecoveryTransition(current, change.Header),
 		checkClusterVersion(current, change),
+		checkMasterKey(current, change.MasterKey),
+		checkKeyRing(current, change.KeyRing),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),
 		checkBucketBytes(current, change.Buckets),
@@ -216,6 +218,14 @@ func (m *Machine) storeMapChange(writer Writer, change *clusterpb.MapUpdate) err
 	for _, key := range change.AccessKeys {
 		key.ModifiedVersion = version
 		store('k', []byte(key.Id), &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}})
+	}
+	if change.MasterKey != nil {
+		change.MasterKey.ModifiedVersion = version
+		store(kindMasterKey, nil, &clusterpb.MapUpdate{MasterKey: change.MasterKey})
+	}
+	if change.KeyRing != nil {
+		change.KeyRing.ModifiedVersion = version
+		store(kindKeyRing, nil, &clusterpb.MapUpdate{KeyRing: change.KeyRing})
 	}
 	change.BaseVersion, change.Version = version-1, version
 	next, err := m.workingMap.Apply(change)

@@ -81,6 +81,8 @@ type Recovery struct {
 	NewestGroups []*clusterpb.Group
 	// AccessKeys replace the restored ones with the same IDs.
 	AccessKeys []*clusterpb.AccessKey
+	// MergeKeys, unless it is nil, adds the cluster keys that the data drives hold to the restored map.
+	MergeKeys func(restored *clusterpb.MapUpdate) error
 }
 
 // FinishRecovery makes restored rows safe to continue from, although their last commands may be lost. It advances
@@ -106,6 +108,11 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	// tombstone floor makes those nodes drop the buckets and access keys whose creation was lost.
 	change := m.workingMap.BuildUpdate(0).CloneVT()
 	change.AccessKeys = append(change.AccessKeys, recovery.AccessKeys...)
+	if recovery.MergeKeys != nil {
+		if err := recovery.MergeKeys(change); err != nil {
+			return err
+		}
+	}
 	change.Header.TombstoneFloor = m.counters.MapVersion
 	change.Header.Epoch += advance
 	change.Header.IndexBootstrapped = true

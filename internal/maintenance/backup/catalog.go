@@ -19,7 +19,7 @@ func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, 
 		switch actual {
 		case label:
 			return visit(message)
-		case ChangesLabel, RowsLabel, ManifestLabel:
+		case ChangesLabel, RowsLabel, ManifestLabel, KeyRingLabel:
 			return nil
 		default:
 			return fmt.Errorf("extent %#x has a message with the label %q: %w", shards[0].ExtentID, actual, release.ErrUnknownEncoding)

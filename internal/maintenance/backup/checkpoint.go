@@ -94,6 +94,7 @@ func (s *Service) listDueGroups() []uint64 {
 func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
 	isAttempted := map[uint64]bool{}
 	for ctx.Err() == nil {
+		s.serveKeyRingRequest(ctx)
 		// Quarantines wait for the checkpoints that end a gap. The others leave the reserve to compaction.
 		hasGap := len(s.selectLedGroups((*group).hasGap)) > 0
 		s.rowWriter.MayUseReserve, s.manifestWriter.MayUseReserve = hasGap, hasGap
@@ -157,6 +158,11 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	manifest.ForkVersion = clusterMap.Header.ForkVersion
 	if err := s.writeAgreedRows(ctx, host, groupID, manifest); err != nil {
 		return err
+	}
+	if s.config.Schema.Store == ControlStore {
+		if err := s.renewKeyRing(ctx, host, groupID); err != nil {
+			return err
+		}
 	}
 	if !clusterMap.Supports(release.ChainedLog) { // The map precedes the marker, so no leader of 0.4.0 follows a digest.
 		manifest.Digest = 0

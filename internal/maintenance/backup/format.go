@@ -40,6 +40,7 @@ const (
 	ChangesLabel  = "changes.1"
 	RowsLabel     = "rows.1"
 	ManifestLabel = "manifest.1"
+	KeyRingLabel  = "keyring.1" // It needs release.Encryption.
 )
 
 // Schema is what this package knows about the rows of a store.

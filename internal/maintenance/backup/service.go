@@ -63,6 +63,9 @@ type Service struct {
 	runningHost atomic.Pointer[replication.Host]
 	// flushRequests starts the next write of the log before its interval ends.
 	flushRequests chan struct{}
+	// checkpointWakeups does the same for the checkpoints, whose job also serves keyRingRequests.
+	checkpointWakeups chan struct{}
+	keyRingRequests   chan keyRingRequest
 
 	logBytes, checkpointBytes, checkpoints, failures prometheus.Counter
 }
@@ -81,18 +84,20 @@ func NewService(config Config) *Service {
 	logWriter := archive.NewWriter(config.WriterConfig, config.Schema.LogKind)
 	logWriter.MayUseReserve = true // Quarantines wait for the log, so a full cluster frees no space without it.
 	return &Service{
-		tracker:         newTracker(config.MaxBufferedBytes, config.Clock.Now),
-		config:          config,
-		logWriter:       logWriter,
-		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
-		manifestWriter:  newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
-		storeSemaphore:  make(chan struct{}, 1),
-		flushRequests:   make(chan struct{}, 1),
-		encodingBuffers: sync.Pool{New: func() any { return new([]byte) }},
-		logBytes:        newCounter("log_bytes_total", "Bytes written to the change log, before compression."),
-		checkpointBytes: newCounter("checkpoint_bytes_total", "Bytes of rows written to checkpoints, before compression."),
-		checkpoints:     newCounter("checkpoints_total", "Checkpoints that were written and read back."),
-		failures:        newCounter("failures_total", "Steps of the metadata backup that failed and will be repeated."),
+		tracker:           newTracker(config.MaxBufferedBytes, config.Clock.Now),
+		config:            config,
+		logWriter:         logWriter,
+		rowWriter:         newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
+		manifestWriter:    newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
+		storeSemaphore:    make(chan struct{}, 1),
+		flushRequests:     make(chan struct{}, 1),
+		checkpointWakeups: make(chan struct{}, 1),
+		keyRingRequests:   make(chan keyRingRequest, 1),
+		encodingBuffers:   sync.Pool{New: func() any { return new([]byte) }},
+		logBytes:          newCounter("log_bytes_total", "Bytes written to the change log, before compression."),
+		checkpointBytes:   newCounter("checkpoint_bytes_total", "Bytes of rows written to checkpoints, before compression."),
+		checkpoints:       newCounter("checkpoints_total", "Checkpoints that were written and read back."),
+		failures:          newCounter("failures_total", "Steps of the metadata backup that failed and will be repeated."),
 	}
 }
 
@@ -130,7 +135,7 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 		s.repeatStep(ctx, "write the change log", s.flushRequests, func() error { return s.writeLog(ctx, host) })
 	})
 	jobs.Go(func() {
-		s.repeatStep(ctx, "write checkpoints", nil, func() error { return s.writeCheckpoints(ctx, host) })
+		s.repeatStep(ctx, "write checkpoints", s.checkpointWakeups, func() error { return s.writeCheckpoints(ctx, host) })
 	})
 	if s.config.Schema.Store == IndexStore { // Control has no changes while it is unavailable.
 		jobs.Go(func() {

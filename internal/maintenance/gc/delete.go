@@ -110,6 +110,9 @@ func (c *collector) deleteOrRestore(ctx context.Context, row *clusterpb.Extent, 
 // can still be restored has all its files. Files that it fails to delete are left to sweepGroup.
 func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Extent) error {
 	extentID := quarantined.Id
+	if err := c.checkArchivedKeys(ctx, extentID); err != nil {
+		return err
+	}
 	c.config.Hook.Reach(PointBeforeDelete)
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()

@@ -131,11 +131,20 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 			return err
 		}
 		for _, extentID := range extentIDs {
+			hasEnded := func(shard drive.Shard) bool {
+				return quarantine.HasEnded(shard, now, state.QuarantinePeriod, state.ClockHistory)
+			}
+			if state.Extents[extentID] == nil && slices.ContainsFunc(strays[extentID], hasEnded) {
+				if err := s.checkArchivedKeys(ctx, extentID); err != nil {
+					failures = append(failures, err)
+					continue
+				}
+			}
 			for _, shard := range strays[extentID] {
 				switch {
 				case state.Extents[extentID] != nil:
 					delete(quarantine, shard)
-				case quarantine.HasEnded(shard, now, state.QuarantinePeriod, state.ClockHistory):
+				case hasEnded(shard):
 					delete(quarantine, shard)
 					failures = append(failures, s.deleteStrayFile(ctx, shard))
 				default:

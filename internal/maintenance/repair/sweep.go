@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -177,6 +178,11 @@ func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, 
 			return nil
 		}
 		if _, err := s.restoreShard(ctx, drive.ClassRepair, shard, current, 0, blockCount); err != nil {
+			return err
+		}
+	}
+	if state.Extents[shard.ExtentID] == nil {
+		if err := backup.CheckArchivedKeys(ctx, clusterMap, s.drives, s.config.Table, shard.ExtentID); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/encryption"
+)
+
+func newMasterKeyCommand(flags *adminFlags) *cobra.Command {
+	create := &cobra.Command{
+		Use: "create", Short: "Write the first master-key.json of an upgraded cluster", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return generateMasterKey(command, flags, false) },
+	}
+	rotate := &cobra.Command{
+		Use: "rotate", Short: "Replace master-key.json by a new key that also holds the former ones", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return generateMasterKey(command, flags, true) },
+	}
+	verify := &cobra.Command{
+		Use: "verify FILE", Short: "Check that a backup of master-key.json decrypts every object", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return verifyMasterKey(command, flags, arguments[0])
+		},
+	}
+	return newCommandGroup("master-key", "Create, rotate or verify the master key", create, rotate, verify)
+}
+
+func generateMasterKey(command *cobra.Command, flags *adminFlags, isRotation bool) error {
+	cluster, err := config.Load(flags.configPath)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
+	predecessor, err := cluster.LoadMasterKey()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Otherwise the successor could never become active, and would overwrite the nodes' copies of the active key.
+	if _, err := checkActiveKey(command, flags, predecessor); err != nil {
+		return err
+	}
+	path := cluster.MasterKeyPath()
+	switch {
+	case isRotation && predecessor == nil:
+		return fmt.Errorf("%s does not exist; run 'tristore admin master-key create'", path)
+	case !isRotation && predecessor != nil:
+		return fmt.Errorf("%s exists; 'tristore admin master-key rotate' replaces it", path)
+	}
+	key, err := cluster.GenerateMasterKey(predecessor)
+	if err != nil {
+		return err
+	}
+	if flags.printJSON {
+		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "path": path})
+	}
+	fmt.Fprintf(command.OutOrStdout(), `Wrote master key %v.
+
+%s
+Only then copy it to every gateway and control node. No restart is needed.
+'tristore admin status' shows the key once all of them hold it.
+`, key.ID(), formatBackupWarning(path))
+	return nil
+}
+
+func formatBackupWarning(masterKeyPath string) string {
+	return fmt.Sprintf(`BACK UP %s NOW, in two places outside the cluster.
+If every copy of that file is lost, every object is lost: no recovery can decrypt it.
+Once the key is active, check each copy with 'tristore admin master-key verify FILE'.
+`, masterKeyPath)
+}
+
+func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) error {
+	key, err := config.LoadMasterKey(path)
+	if err != nil {
+		return err
+	}
+	activeID, err := checkActiveKey(command, flags, key)
+	switch {
+	case err != nil:
+		return err
+	case activeID == "":
+		return errors.New("no master key is active; 'tristore admin health' names the remedy")
+	case flags.printJSON:
+		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "active_id": activeID})
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s holds the active master key %s.\n", path, activeID)
+	return nil
+}
+
+// checkActiveKey returns the ID of the active master key, or "" if there is none. It fails unless file holds that key.
+func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.MasterKey) (activeID string, err error) {
+	client, err := flags.connect()
+	if err != nil {
+		return "", err
+	}
+	status, err := adminapi.GetStatus.Call(command.Context(), client, adminapi.Empty{})
+	switch {
+	case err != nil:
+		return "", err
+	case !status.Control.Reachable:
+		return "", errors.New("control has no leader, so the active master key is unknown")
+	case status.Recovery.MasterKeyID == "":
+		return "", nil
+	}
+	id, err := strconv.ParseUint(status.Recovery.MasterKeyID, 16, 64)
+	if err != nil {
+		return "", err
+	}
+	if err := file.CheckKey(encryption.KeyID(id)); err != nil {
+		return "", fmt.Errorf("%w; copy the file from a gateway or a control node", err)
+	}
+	return status.Recovery.MasterKeyID, nil
+}
