@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -38,6 +39,9 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 		return err
 	}
 	defer client.Close()
+	if client.MasterKey, err = cluster.LoadMasterKey(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return run(client)
 }
 

@@ -21,7 +21,7 @@ import (
 
 var (
 	inventoryMethod    = rpc.NewMethod[drivepb.InventoryRequest, drivepb.Inventory](421, "drive.ListInventory", rpc.IndexNodes|rpc.ControlNodes)
-	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes)
+	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes|rpc.StorageNodes)
 )
 
 // probeTimeout is the time after which a node lists its drives without one whose superblock it is still reading.

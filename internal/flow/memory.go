@@ -12,8 +12,8 @@ import (
 const (
 	// ConnectionBufferBytes is what a request may hold without a reservation. The connection limit bounds the sum.
 	ConnectionBufferBytes = 16 << 10
-	// MaxSmallReservation separates two queues, so that large records do not delay small ones.
-	MaxSmallReservation = 1 << 20
+	// MaxSmallReservation separates two queues, so that large records do not delay small ones. It holds an encrypted MiB.
+	MaxSmallReservation = 1<<20 + 16<<10
 
 	// memoryTimeout is how long a new request queues for memory before it is refused.
 	memoryTimeout = 5 * time.Second

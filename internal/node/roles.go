@@ -174,7 +174,7 @@ func (n *Node) startGateway() error {
 	buckets := budgetedBuckets{n.Control, n.Control.Map, computeBucketBudget(int64(n.self.MemoryLimit))}
 	keys := &keyring.Cache{Source: n.Control, GetMasterKey: n.getMasterKey}
 	n.Store = object.NewStore(object.Config{
-		Source: n.Control, Extents: n.Control, Buckets: buckets, Index: n.Index, Registerer: n.registry,
+		Source: n.Control, Extents: n.Control, Buckets: buckets, Keys: keys, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,

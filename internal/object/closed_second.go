@@ -48,5 +48,9 @@ func (s *Store) CloseSecond(ctx context.Context, version *Object, readTime time.
 	}
 	// The replica has every earlier write of the key, but need not have applied the commit above.
 	read.TimeFloorMs = max(read.TimeFloorMs, floor.UnixMilli())
-	return s.newObject(address, read)
+	closed, err := s.newObject(ctx, address, read)
+	if err != nil {
+		return version
+	}
+	return closed
 }

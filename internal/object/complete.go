@@ -43,7 +43,7 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 }
 
 func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	upload, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
+	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
 	if err != nil {
 		return Info{}, err
 	}
@@ -72,7 +72,7 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 		result, err = s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
 		return result.Released, err
 	})
-	return decodeInfo(row, result.ConfigurationVersion), err
+	return decodeInfo(row, headers, result.ConfigurationVersion), err
 }
 
 // selectParts returns the stored row of each listed part. Both lists are in ascending order.
@@ -103,6 +103,7 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 		VersionId:         rand.Uint64(),
 		ContentType:       upload.ContentType,
 		Headers:           upload.Headers,
+		Envelope:          upload.Envelope,
 		Tags:              upload.Tags,
 		Lock:              upload.Lock,
 		ChecksumAlgorithm: upload.ChecksumAlgorithm,
@@ -113,7 +114,7 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 	for i, part := range parts {
 		row.Size += part.Size
 		etag.Write(part.Etag)
-		objectPart := &indexpb.ObjectPart{Number: part.Number, Size: part.Size}
+		objectPart := &indexpb.ObjectPart{Number: part.Number, Size: part.Size, Envelope: part.Envelope}
 		if part.ChecksumAlgorithm == upload.ChecksumAlgorithm {
 			objectPart.Checksum = part.Checksum
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
@@ -21,6 +22,8 @@ const (
 	// stripe writes overlap. Larger content uses format.MaxRecordSize, to keep its index row small.
 	smallRecordSize  = 1 << 20
 	largeContentSize = 16 << 20
+	// maxSmallRecordSize bounds the stored form of smallRecordSize bytes.
+	maxSmallRecordSize = flow.MaxSmallReservation
 	// maxRecordsInFlight bounds the records that one request writes or reads at a time.
 	maxRecordsInFlight = 8
 	// From minBatchHashUploads concurrent uploads on, their last records are hashed together.
@@ -34,6 +37,7 @@ type storedContent struct {
 	md5       []byte
 	checksum  checksum.Value
 	locators  []*clusterpb.Locator
+	dataKey   *encryption.DataKey // Nil if the content is in clear text.
 }
 
 // storeAndCommit writes content to extents, verifies it, and then calls commit once.
@@ -46,6 +50,10 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	if err := s.admitUpload(address, content); err != nil {
 		return err
 	}
+	dataKey, err := s.generateDataKey(ctx)
+	if err != nil {
+		return err
+	}
 	startTime := time.Now()
 	s.uploadCount.Add(1)
 	defer s.uploadCount.Add(-1)
@@ -56,10 +64,14 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 		md5:    s.md5Queue.NewDigest(),
 	}
 	defer writer.upload.Release()
+	if dataKey != nil {
+		writer.encryptor = dataKey.NewEncryptor()
+	}
 	stored, err := writer.write(ctx, content)
 	if err != nil {
 		return err
 	}
+	stored.dataKey = dataKey
 	s.config.Hook.Reach(PointAfterData)
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	epoch, err := writer.upload.PrepareCommit(stepContext)
@@ -80,16 +92,32 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	})
 }
 
-// chooseRecordSize returns the size of the record at offset; contentSize is -1 if unknown.
-func chooseRecordSize(contentSize, offset int64) int {
-	recordSize := int64(smallRecordSize)
+// chooseSpanSize returns the plaintext of the record at offset; contentSize is -1 if unknown. Unless it ends the content,
+// its stored form is a full record. Small content needs no second record for the tags of encryption.
+func chooseSpanSize(contentSize, offset int64, isEncrypted bool) int {
+	spanSize := int64(smallRecordSize)
 	if max(contentSize, offset) >= largeContentSize {
-		recordSize = format.MaxRecordSize
+		spanSize = format.MaxRecordSize
 	}
-	if contentSize >= 0 {
-		recordSize = min(recordSize, contentSize-offset)
+	if isEncrypted {
+		spanSize = spanSize / encryption.StoredChunkSize * encryption.ChunkSize
 	}
-	return int(recordSize)
+	if contentSize >= 0 && contentSize-offset <= max(spanSize, smallRecordSize) {
+		return int(contentSize - offset)
+	}
+	return int(spanSize)
+}
+
+// readChunks fills at least one chunk of output, or all of it, and continues to the end of the last chunk that it has begun.
+func readChunks(body io.Reader, output []byte) (length int, isAtEnd bool, err error) {
+	minLength := min(len(output), encryption.ChunkSize)
+	length, err = readAtLeast(body, output, minLength)
+	if err != nil || length < minLength {
+		return length, true, err
+	}
+	remainder := output[length:min((length+encryption.ChunkSize-1)/encryption.ChunkSize*encryption.ChunkSize, len(output))]
+	count, err := readAtLeast(body, remainder, len(remainder))
+	return length + count, count < len(remainder), err
 }
 
 // readAtLeast reads until it has minLength bytes or body ends. Unlike io.ReadAtLeast, it keeps a body's own

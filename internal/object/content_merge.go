@@ -13,12 +13,16 @@ import (
 // mergeReadConcurrency bounds the short records that mergeRecords reads at a time.
 const mergeReadConcurrency = 16
 
-// mergeRecords replaces the records from firstRecord on, which hold length bytes, with one. A row can
+// mergeRecords replaces the records from firstRecord on with one. A row can
 // therefore list the records of the largest object, however slowly it was uploaded. The collector
 // reclaims the short records, which no row will reference.
-func (w *contentWriter) mergeRecords(ctx context.Context, firstRecord, length int) error {
+func (w *contentWriter) mergeRecords(ctx context.Context, firstRecord int) error {
 	if err := w.waitForRecords(ctx); err != nil {
 		return err
+	}
+	length := 0
+	for _, locator := range w.locators[firstRecord:] {
+		length += int(locator.Length)
 	}
 	memory, err := w.reserveMemory(ctx, length)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
@@ -21,21 +22,26 @@ const (
 )
 
 // maxReadSize is the most that one read takes from a fast client.
-const maxReadSize = 256 << 10
+const maxReadSize = 16 * encryption.ChunkSize
 
 // contentWriter streams one body into records.
 //
-// chooseRecordSize divides the body into spans, and a span normally becomes one record. Its buffer grows
+// chooseSpanSize divides the body into spans, and a span normally becomes one record. Its buffer grows
 // as bytes arrive. If the client is slow and the buffer exceeds its share of memory, the bytes so far are
 // written as a short record, and the span continues in another. flow.Transfer describes when
 // reclaimMemory may use the fields.
+//
+// Each read is a whole number of encryption chunks, unless it ends the body. The cipher moves it from the buffer of the
+// read into the record, so encryption adds no copy. MD5 needs the plaintext, and keeps that buffer until it is hashed.
 type contentWriter struct {
-	store    *Store
-	upload   *writer.Upload
-	transfer *flow.Transfer
-	owner    format.Owner
-	md5      *md5batch.Digest
-	open     openRecord
+	store     *Store
+	upload    *writer.Upload
+	transfer  *flow.Transfer
+	owner     format.Owner
+	md5       *md5batch.Digest
+	md5Job    *md5batch.Job         // The last one, or nil.
+	encryptor *encryption.Encryptor // Nil if the cluster does not encrypt yet.
+	open      openRecord
 	// isFast means that the previous span arrived without a delay, so the next buffer starts at its full size.
 	isFast   bool
 	inFlight []recordInFlight
@@ -53,7 +59,7 @@ type openRecord struct {
 type recordInFlight struct {
 	pending *writer.PendingRecord
 	memory  *flow.Reservation
-	md5Job  *md5batch.Job // Nil for the result of mergeRecords.
+	md5Job  *md5batch.Job // That of its last bytes. Nil for the result of mergeRecords.
 	// isWatched means that a goroutine releases memory as soon as the record is written.
 	isWatched bool
 }
@@ -66,6 +72,9 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	w.transfer = w.store.uploadMemory.StartTransfer(func() { w.reclaimMemory(ctx) })
 	defer func() {
 		w.transfer.Close()
+		if w.md5Job != nil {
+			w.md5Job.Wait()
+		}
 		w.open.data.Release()
 		w.open.memory.Release()
 		for _, record := range w.inFlight {
@@ -114,7 +123,7 @@ func (w *contentWriter) writeEmptyMarker(ctx context.Context) error {
 func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64, error) {
 	var size int64
 	for isLast := content.Size == 0; !isLast; {
-		spanSize := chooseRecordSize(content.Size, size)
+		spanSize := chooseSpanSize(content.Size, size, w.encryptor != nil)
 		firstRecord := w.countRecords()
 		length, err := w.receiveSpan(ctx, content, spanSize)
 		size += int64(length)
@@ -129,14 +138,14 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 			return size, nil
 		}
 		isLast = size == content.Size || length < spanSize
-		w.isFast = w.open.length == length && !w.open.isSlow
+		w.isFast = w.open.length == w.computeStoredSize(length) && !w.open.isSlow
 		w.closeRecord(isLast)
 		if firstRecord == 0 {
 			w.store.config.Hook.Reach(PointAfterFirstRecord)
 		}
 		isLarge := content.isPart || max(content.Size, size) >= largeContentSize
 		if isLarge && w.countRecords() > firstRecord+1 {
-			if err := w.mergeRecords(ctx, firstRecord, length); err != nil {
+			if err := w.mergeRecords(ctx, firstRecord); err != nil {
 				return 0, err
 			}
 		}
@@ -159,12 +168,11 @@ func (w *contentWriter) receiveSpan(ctx context.Context, content Content, spanSi
 	return length, nil
 }
 
-// receiveBuffer waits for a connection buffer's worth of the span's remainingBytes, and adds them to the open
+// receiveBuffer waits for a chunk of the span's remainingBytes, and adds it to the open
 // record. From a fast client it also takes the further bytes that have arrived. The buffer of that
 // read cannot be reclaimed, so it needs a reservation.
 func (w *contentWriter) receiveBuffer(ctx context.Context, content Content, remainingBytes int) (count int, isAtEnd bool, err error) {
-	minCount := min(remainingBytes, flow.ConnectionBufferBytes)
-	size := minCount
+	size := min(remainingBytes, encryption.ChunkSize)
 	if size < remainingBytes && (w.isFast || w.open.data != nil && !w.open.isSlow) {
 		largeSize := min(remainingBytes, maxReadSize)
 		if memory := w.store.socketMemory.TryReserve(largeSize); memory != nil {
@@ -174,21 +182,53 @@ func (w *contentWriter) receiveBuffer(ctx context.Context, content Content, rema
 	}
 	input := buffer.Get(size)
 	defer input.Release()
-	count, err = w.transfer.WaitForClient(func() (int, error) { return readAtLeast(content.Body, input.Bytes, minCount) })
+	count, err = w.transfer.WaitForClient(func() (count int, err error) {
+		count, isAtEnd, err = readChunks(content.Body, input.Bytes)
+		return count, err
+	})
 	if err != nil || count == 0 {
 		return 0, true, err
 	}
-	if w.open.data == nil || w.open.length+count > len(w.open.data.Bytes) {
-		if err := w.ensureCapacity(ctx, count, remainingBytes); err != nil {
+	input.Bytes = input.Bytes[:count]
+	storedCount := w.computeStoredSize(count)
+	if w.open.data == nil || w.open.length+storedCount > len(w.open.data.Bytes) {
+		if err := w.ensureCapacity(ctx, storedCount, w.computeStoredSize(remainingBytes)); err != nil {
 			return 0, true, err
 		}
 	}
-	w.open.length += copy(w.open.data.Bytes[w.open.length:], input.Bytes[:count])
-	return count, count < minCount, nil
+	if w.encryptor != nil {
+		w.encryptor.Encrypt(w.open.data.Bytes[:w.open.length], input.Bytes)
+	} else {
+		copy(w.open.data.Bytes[w.open.length:], input.Bytes)
+	}
+	w.open.length += storedCount
+	w.addToHash(input, size)
+	return count, isAtEnd, nil
 }
 
-// ensureCapacity grows the open record by at least count bytes, or starts another. The span has
-// remainingBytes left, including count.
+func (w *contentWriter) computeStoredSize(size int) int {
+	if w.encryptor == nil {
+		return size
+	}
+	return int(encryption.ComputeStoredSize(int64(size)))
+}
+
+// addToHash takes a buffer of capacity bytes. The job keeps a copy instead of a large buffer that is mostly empty.
+func (w *contentWriter) addToHash(input *buffer.Buffer, capacity int) {
+	if 2*len(input.Bytes) < capacity {
+		compact := buffer.Get(len(input.Bytes))
+		defer compact.Release()
+		copy(compact.Bytes, input.Bytes)
+		input = compact
+	}
+	w.md5Job = w.md5.Add(input)
+	if w.open.isSlow {
+		w.md5.Start()
+	}
+}
+
+// ensureCapacity grows the open record by at least count stored bytes, or starts another. The span has
+// remainingBytes of those left, including count.
 func (w *contentWriter) ensureCapacity(ctx context.Context, count, remainingBytes int) error {
 	if w.open.data != nil {
 		hasGrown, err := w.growRecord(ctx, w.open.length+count, w.open.length+remainingBytes)
@@ -240,6 +280,7 @@ func (w *contentWriter) growRecord(ctx context.Context, minCapacity, maxCapacity
 // reclaimMemory runs while the request waits for a slow client.
 func (w *contentWriter) reclaimMemory(ctx context.Context) {
 	w.upload.MarkSlow()
+	w.md5.Start()
 	w.isFast = false
 	if w.open.data != nil {
 		w.open.isSlow = true
@@ -268,7 +309,7 @@ func (w *contentWriter) closeRecord(isLast bool) {
 		return
 	}
 	data.Bytes = data.Bytes[:w.open.length]
-	record := recordInFlight{md5Job: w.md5.Add(data), memory: w.open.memory}
+	record := recordInFlight{md5Job: w.md5Job, memory: w.open.memory}
 	w.open = openRecord{}
 	if w.store.uploadCount.Load() < minBatchHashUploads || !w.store.md5Queue.CanBatch() {
 		w.md5.Start()

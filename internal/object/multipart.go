@@ -23,25 +23,31 @@ const (
 
 // CreateUpload starts a multipart upload and returns its ID.
 func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload) (string, error) {
+	dataKey, err := s.generateDataKey(ctx)
+	if err != nil {
+		return "", err
+	}
 	uploadID := make([]byte, uploadIDSize)
 	uploadID[uploadIDAlgorithmOffset] = uploadIDVersion<<uploadIDAlgorithmBits | byte(upload.Checksum.Algorithm)
 	_, _ = rand.Read(uploadID[uploadIDAlgorithmOffset+1:]) // Documented never to fail.
 	row := &indexpb.Upload{
 		UploadId:          uploadID,
 		ContentType:       upload.Metadata.ContentType,
-		Headers:           encodeHeaders(upload.Metadata.Headers),
 		Tags:              upload.Metadata.Tags,
 		Lock:              upload.Metadata.Lock,
 		ChecksumAlgorithm: uint32(upload.Checksum.Algorithm),
 		ChecksumType:      uint32(upload.Checksum.Type),
 	}
-	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+	err = s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 		binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
 		row.InitiatedMs = now.UnixMilli()
+		if row.Envelope, row.Headers, err = s.sealHeaders(ctx, dataKey, upload.Metadata.Headers); err != nil {
+			return nil, err
+		}
 		return nil, s.config.Index.CreateUpload(ctx, address.toKey(), epoch, row)
 	})
 	return hex.EncodeToString(uploadID), err
@@ -49,7 +55,7 @@ func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload
 
 // GetUpload returns an upload with at most partLimit parts numbered above partsAfter, and whether more follow.
 func (s *Store) GetUpload(ctx context.Context, address Address, uploadID string, partsAfter, partLimit int) (upload Upload, parts []Part, isTruncated bool, err error) {
-	row, partRows, err := s.readUpload(ctx, address, uploadID, partsAfter, partLimit+1)
+	row, headers, partRows, err := s.readUpload(ctx, address, uploadID, partsAfter, partLimit+1)
 	if err != nil {
 		return Upload{}, nil, false, err
 	}
@@ -58,7 +64,7 @@ func (s *Store) GetUpload(ctx context.Context, address Address, uploadID string,
 	}
 	upload = Upload{
 		Initiated: time.UnixMilli(row.InitiatedMs),
-		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
+		Metadata:  Metadata{ContentType: row.ContentType, Headers: headers, Tags: row.Tags},
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, nil),
 	}
 	return upload, parts, len(partRows) > partLimit, nil
@@ -87,6 +93,9 @@ func (s *Store) PutPart(ctx context.Context, address Address, uploadID string, n
 			ModifiedMs:        now.UnixMilli(),
 			Locators:          stored.locators,
 		}
+		if row.Envelope, _, err = s.sealHeaders(ctx, stored.dataKey, nil); err != nil {
+			return nil, err
+		}
 		return s.config.Index.PutPart(ctx, address.toKey(), epoch, id, row)
 	})
 	if err != nil {
@@ -106,16 +115,19 @@ func (s *Store) AbortUpload(ctx context.Context, address Address, uploadID strin
 	})
 }
 
-func (s *Store) readUpload(ctx context.Context, address Address, uploadID string, partsAfter, partLimit int) (upload *indexpb.Upload, parts []*indexpb.Part, err error) {
+func (s *Store) readUpload(ctx context.Context, address Address, uploadID string, partsAfter, partLimit int) (upload *indexpb.Upload, headers []Header, parts []*indexpb.Part, err error) {
 	id := parseUploadID(uploadID)
 	if id == nil {
-		return nil, nil, ErrNoSuchUpload
+		return nil, nil, nil, ErrNoSuchUpload
 	}
 	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
 		upload, parts, err = s.config.Index.GetUpload(ctx, address.toKey(), id, uint32(partsAfter), partLimit)
+		if err == nil {
+			_, headers, err = s.openHeaders(ctx, upload.Envelope, upload.Headers)
+		}
 		return err
 	})
-	return upload, parts, err
+	return upload, headers, parts, err
 }
 
 // ParseUploadAlgorithm returns the checksum algorithm that the parts of an upload must have.

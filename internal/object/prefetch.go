@@ -35,7 +35,7 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 	}
 	var started atomic.Pointer[prefetch]
 	object, err := s.getWithPeek(ctx, address, func(row *indexpb.Object) {
-		if len(row.Locators) == 0 || row.Locators[0].Length > smallRecordSize {
+		if len(row.Locators) == 0 || row.Locators[0].Length > maxSmallRecordSize {
 			return
 		}
 		if p := (&prefetch{locator: row.Locators[0], done: make(chan struct{})}); started.CompareAndSwap(nil, p) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
@@ -21,6 +22,7 @@ type Object struct {
 	Info
 	address Address
 	row     *indexpb.Object
+	dataKey *encryption.DataKey // That of row.Envelope, or nil.
 	// prefetch, if not nil, is a read of the first record into the cache.
 	prefetch *prefetch
 }
@@ -35,7 +37,10 @@ func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*i
 	if err != nil {
 		return nil, err
 	}
-	version := s.newObject(address, read)
+	version, err := s.newObject(ctx, address, read)
+	if err != nil {
+		return nil, err
+	}
 	if read.Object.IsDeleteMarker {
 		return nil, &DeleteMarkerError{version}
 	}
@@ -50,16 +55,20 @@ func (s *Store) readVersion(ctx context.Context, address Address, onPeek func(*i
 	return read, err
 }
 
-func (s *Store) newObject(address Address, read index.VersionRead) *Object {
+func (s *Store) newObject(ctx context.Context, address Address, read index.VersionRead) (*Object, error) {
 	row := read.Object
-	version := &Object{Info: decodeInfo(row, read.ConfigurationVersion), address: address, row: row}
+	dataKey, headers, err := s.openHeaders(ctx, row.Envelope, row.Headers)
+	if err != nil {
+		return nil, err
+	}
+	version := &Object{Info: decodeInfo(row, headers, read.ConfigurationVersion), address: address, row: row, dataKey: dataKey}
 	version.IsSecondClosed = s.isSecondClosed(read)
 	// A version ID other than null names the same bytes forever.
 	if row.RestoredMs != 0 && !address.toSelector().GetHasVersionId() {
 		version.Restored = time.UnixMilli(row.RestoredMs)
 		version.HasAmbiguousTime = row.HasAmbiguousTime
 	}
-	return version
+	return version, nil
 }
 
 // WriteRange writes verified bytes of the object to w, in bounded memory. It calls w only with
@@ -74,7 +83,14 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	}
 	ctx = flow.WithTransferSize(ctx, length)
 	for {
-		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))
+		decoder := NewRangeDecoder(object.row.ListStreams(), offset, length, func(envelope []byte) (*encryption.DataKey, error) {
+			if len(object.row.Parts) == 0 {
+				return object.dataKey, nil
+			}
+			dataKey, _, err := s.config.Keys.OpenEnvelope(ctx, envelope)
+			return dataKey, err
+		})
+		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, decoder.StoredOffset, decoder.StoredLength), decoder)
 		if !errors.Is(err, extent.ErrExtentDeleted) {
 			if err == nil && written != length {
 				return fmt.Errorf("locators cover %d of %d requested bytes", written, length)

@@ -22,6 +22,7 @@ const shortRecordRangeSize = 256 << 10
 type recordRangeSender struct {
 	store    *Store
 	transfer *flow.Transfer
+	decoder  *RangeDecoder
 	// The bytes that remain to be sent are those of reads, followed by those of unread.
 	reads  []*recordRangeRead
 	unread []recordRange
@@ -58,10 +59,10 @@ func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange, i
 }
 
 // writeRecordRanges returns the number of bytes that it wrote to w.
-func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange) (int64, error) {
+func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange, decoder *RangeDecoder) (int64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	// The initial window lets an object of one small record take one read.
-	sender := &recordRangeSender{store: s, unread: recordRanges, promptBytes: smallRecordSize}
+	sender := &recordRangeSender{store: s, decoder: decoder, unread: recordRanges, promptBytes: maxSmallRecordSize}
 	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
 	defer func() {
 		sender.transfer.Close()
@@ -112,7 +113,7 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 // reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short record range.
 func (s *recordRangeSender) reserveFirstRead(ctx context.Context, windowBytes int) (*recordRangeRead, error) {
 	length := s.unread[0].limitLength(windowBytes)
-	if length > shortRecordRangeSize && (length > smallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
+	if length > shortRecordRangeSize && (length > maxSmallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
 		if memory := s.store.downloadMemory.TryReserveLookahead(length); memory != nil {
 			return s.addRead(length, memory), nil
 		}
@@ -172,21 +173,39 @@ func (s *recordRangeSender) sendBuffer(ctx context.Context, w io.Writer, read *r
 			size = largeSize
 		}
 	}
-	storage := buffer.Get(size)
-	defer storage.Release()
-	verified, err := read.download.CopyNext(ctx, storage.Bytes)
+	plaintext, storedCount, err := s.decodeNext(ctx, read.download, size)
 	if err != nil {
 		return err
 	}
-	read.unsent.skipBytes(len(verified))
+	defer plaintext.Release()
+	read.unsent.skipBytes(storedCount)
 	if read.unsent.length == 0 {
 		read.release()
 		s.reads = s.reads[1:]
 	}
-	s.promptBytes += len(verified)
-	byteCount, err := s.transfer.WaitForClient(func() (int, error) { return w.Write(verified) })
+	s.promptBytes += storedCount
+	if len(plaintext.Bytes) == 0 {
+		return nil
+	}
+	byteCount, err := s.transfer.WaitForClient(func() (int, error) { return w.Write(plaintext.Bytes) })
 	s.sentBytes += int64(byteCount)
 	return err
+}
+
+// decodeNext consumes up to size stored bytes of download. The caller releases plaintext.
+func (s *recordRangeSender) decodeNext(ctx context.Context, download *reader.Download, size int) (plaintext *buffer.Buffer, storedCount int, err error) {
+	storage := buffer.Get(size)
+	defer storage.Release()
+	verified, err := download.CopyNext(ctx, storage.Bytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !s.decoder.hasCiphertext {
+		storage.Bytes = verified
+		return storage.Retain(), len(verified), nil
+	}
+	plaintext, err = s.decoder.Decode(verified)
+	return plaintext, len(verified), err
 }
 
 // reclaimMemory runs while the request waits for a slow client. It discards the reads beyond the client's share.

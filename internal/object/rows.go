@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -61,27 +60,28 @@ func encodeHeaders(headers []Header) []*indexpb.Header {
 	return encoded
 }
 
-func decodeMetadata(contentType string, headers []*indexpb.Header, tags []*clusterpb.Tag) Metadata {
-	metadata := Metadata{ContentType: contentType, Tags: tags}
-	for _, header := range headers {
-		metadata.Headers = append(metadata.Headers, Header{Name: header.Name, Value: header.Value})
+func decodeHeaders(encoded []*indexpb.Header) (headers []Header) {
+	for _, header := range encoded {
+		headers = append(headers, Header{Name: header.Name, Value: header.Value})
 	}
-	return metadata
+	return headers
 }
 
 func decodeChecksum(algorithm, checksumType uint32, digest []byte) checksum.Value {
 	return checksum.Value{Algorithm: checksum.Algorithm(algorithm), Type: checksum.Type(checksumType), Digest: digest}
 }
 
-func decodeInfo(row *indexpb.Object, configurationVersion uint64) Info {
+// decodeInfo takes the headers of row, which may be in its envelope.
+func decodeInfo(row *indexpb.Object, headers []Header, configurationVersion uint64) Info {
 	info := Info{
 		Size:      int64(row.Size),
 		ETag:      formatETag(row.Etag, row.PartCount),
 		Modified:  time.UnixMilli(row.ModifiedMs),
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
-		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
+		Metadata:  Metadata{ContentType: row.ContentType, Headers: headers, Tags: row.Tags},
 		VersionID: row.FormatVersionID(),
 
+		IsEncrypted:          row.IsEncrypted(),
 		ConfigurationVersion: configurationVersion,
 	}
 	info.Metadata.Lock = row.Lock
@@ -97,10 +97,11 @@ func decodeInfo(row *indexpb.Object, configurationVersion uint64) Info {
 
 func decodePart(row *indexpb.Part) Part {
 	return Part{
-		Number:   int(row.Number),
-		Size:     int64(row.Size),
-		ETag:     formatETag(row.Etag, 0),
-		Modified: time.UnixMilli(row.ModifiedMs),
-		Checksum: decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), row.Checksum),
+		Number:      int(row.Number),
+		Size:        int64(row.Size),
+		ETag:        formatETag(row.Etag, 0),
+		Modified:    time.UnixMilli(row.ModifiedMs),
+		Checksum:    decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), row.Checksum),
+		IsEncrypted: len(row.Envelope) > 0,
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -56,6 +57,7 @@ type Config struct {
 	Index   *index.Client
 	Writer  *writer.Writer
 	Reader  *reader.Reader
+	Keys    *keyring.Cache
 	// BufferBytes bounds the object bytes that requests hold while the cluster works. Those that wait for
 	// slow clients take up to as much again. Zero selects DefaultBufferBytes.
 	BufferBytes int64

@@ -122,6 +122,7 @@ type Info struct {
 	ConfigurationVersion uint64
 	Checksum             checksum.Value
 	Metadata             Metadata
+	IsEncrypted          bool
 	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
 	Parts []Part
 }
@@ -136,11 +137,12 @@ func (i *Info) IsModifiedSince(since time.Time) bool {
 
 // Part describes one part of a multipart upload or object.
 type Part struct {
-	Number   int
-	Size     int64
-	ETag     string
-	Modified time.Time
-	Checksum checksum.Value
+	Number      int
+	Size        int64
+	ETag        string
+	Modified    time.Time
+	Checksum    checksum.Value
+	IsEncrypted bool
 }
 
 // ListQuery selects one page of keys and common prefixes.

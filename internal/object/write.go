@@ -29,10 +29,12 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			Checksum:          stored.checksum.Digest,
 			VersionId:         stored.versionID,
 			ContentType:       metadata.ContentType,
-			Headers:           encodeHeaders(metadata.Headers),
 			Tags:              metadata.Tags,
 			Lock:              metadata.Lock,
 			Locators:          stored.locators,
+		}
+		if row.Envelope, row.Headers, err = s.sealHeaders(ctx, stored.dataKey, metadata.Headers); err != nil {
+			return nil, err
 		}
 		result, err = s.config.Index.Put(ctx, address.toKey(), epoch, row, indexConditions)
 		return result.Released, err
@@ -40,7 +42,7 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row, result.ConfigurationVersion), nil
+	return decodeInfo(row, metadata.Headers, result.ConfigurationVersion), nil
 }
 
 // ReplaceMetadata is the self-copy. It returns ErrConflict if the bytes of object were
@@ -52,13 +54,15 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 	row.Locators = nil
 	row.MetadataVersionId = rand.Uint64()
 	row.ContentType = metadata.ContentType
-	row.Headers = encodeHeaders(metadata.Headers)
 	err := s.mutateIndex(ctx, object.address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
+		if row.Envelope, row.Headers, err = s.sealHeaders(ctx, object.dataKey, metadata.Headers); err != nil {
+			return nil, err
+		}
 		result, err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, conditions.toIndex())
 		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
 			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
@@ -68,5 +72,5 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row, result.ConfigurationVersion), nil
+	return decodeInfo(row, metadata.Headers, result.ConfigurationVersion), nil
 }

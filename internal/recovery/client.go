@@ -17,6 +17,7 @@ import (
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance/backup"
@@ -41,6 +42,8 @@ type Client struct {
 	// ReplacementKey, if set, lets a recovery of control discard the access keys that it cannot decrypt, and is then
 	// installed so that an administrator remains. The key of root-key.json is not, because it may have been revoked.
 	ReplacementKey *clusterpb.AccessKey
+	// MasterKey, which may be nil, decrypts the repacked copies that a recovery must compare with their ETag.
+	MasterKey *encryption.MasterKey
 	// TrustsSingleSurvivor lets a recovery copy the rows of a replica that nothing confirms. See ErrSingleSurvivor.
 	TrustsSingleSurvivor bool
 	// HistoryMs, if not zero, selects one of the histories of a ForkError. It has no effect on keys with one history.

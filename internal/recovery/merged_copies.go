@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/object"
 )
 
 // The limits of the search for one version. It always reads the first order that it finds.
@@ -29,7 +30,7 @@ type recordReader func(locator *clusterpb.Locator, visit func([]byte)) bool
 type orderSearch struct {
 	version    *indexpb.Object
 	isDangling map[uint64]bool
-	readRecord recordReader
+	content    contentReader
 	// partIndexes has the part in which each locator of version starts.
 	partIndexes []int
 	// partVersionIDs has, by part index, the version ID of its records, or unknownVersionID.
@@ -47,12 +48,12 @@ type orderSearch struct {
 
 // matchByETag returns relocations of all dangling locators of version to records, or none. records are in the order of their
 // extents, which is that of the object unless its records were uploaded concurrently.
-func matchByETag(version *indexpb.Object, records []format.RecordEntry, isDangling map[uint64]bool, readRecord recordReader) []*indexpb.Relocation {
+func matchByETag(version *indexpb.Object, records []format.RecordEntry, isDangling map[uint64]bool, content contentReader) []*indexpb.Relocation {
 	s := &orderSearch{
-		version: version, isDangling: isDangling, readRecord: readRecord, partIndexes: listPartIndexes(version), partVersionIDs: map[int]uint64{},
+		version: version, isDangling: isDangling, content: content, partIndexes: listPartIndexes(version), partVersionIDs: map[int]uint64{},
 		seedMatches: map[*clusterpb.Locator]*indexpb.Relocation{}, candidates: map[uint32][]format.RecordEntry{}, isUsed: map[*clusterpb.Locator]bool{},
 		remainingOrders: int(min(max(maxVerifiedBytes/max(version.Size, 1), 1), maxVerifiedOrders)), remainingSteps: maxSearchSteps,
-		parts: newPartChecker(version, readRecord),
+		parts: newPartChecker(version, content),
 	}
 	isListed := map[recordSignature]bool{}
 	for _, match := range slices.Backward(matchCopies(version.Locators, records)) { // The longest one remains.
@@ -78,25 +79,15 @@ func matchByETag(version *indexpb.Object, records []format.RecordEntry, isDangli
 	return slices.DeleteFunc(s.order, func(relocation *indexpb.Relocation) bool { return relocation.NewLocator == relocation.OldLocators[0] })
 }
 
-func listPartSizes(version *indexpb.Object) (sizes []uint64) {
-	for _, part := range version.Parts {
-		sizes = append(sizes, part.Size)
-	}
-	if len(sizes) == 0 {
-		return []uint64{version.Size}
-	}
-	return sizes
-}
-
 func listPartIndexes(version *indexpb.Object) (partIndexes []int) {
-	sizes := listPartSizes(version)
-	partIndex, offset := 0, uint64(0)
+	streams := version.ListStreams()
+	partIndex, offset := 0, int64(0)
 	for _, locator := range version.Locators {
-		for ; partIndex+1 < len(sizes) && offset >= sizes[partIndex]; partIndex++ {
-			offset -= sizes[partIndex]
+		for ; partIndex+1 < len(streams) && offset >= object.ComputeStoredSize(streams[partIndex]); partIndex++ {
+			offset -= object.ComputeStoredSize(streams[partIndex])
 		}
 		partIndexes = append(partIndexes, partIndex)
-		offset += uint64(locator.Length)
+		offset += int64(locator.Length)
 	}
 	return partIndexes
 }
@@ -160,23 +151,15 @@ func (s *orderSearch) tryRelocation(start int, relocation *indexpb.Relocation) b
 // matchesETag reports whether the records of s.order have the bytes of the version. A version ID does not prove that, because all
 // attempts of a copy share one.
 func (s *orderSearch) matchesETag() bool {
-	sizes, partHash := listPartSizes(s.version), md5.New()
 	var digests []byte
-	addBytes := func(data []byte) {
-		for len(sizes) > 0 && uint64(len(data)) >= sizes[0] {
-			partHash.Write(data[:sizes[0]])
-			digests, data, sizes = partHash.Sum(digests), data[sizes[0]:], sizes[1:]
-			partHash.Reset()
-		}
-		if len(sizes) > 0 {
-			partHash.Write(data)
-			sizes[0] -= uint64(len(data))
-		}
-	}
-	for _, relocation := range s.order {
-		if !s.readRecord(relocation.NewLocator, addBytes) {
+	var streamEnd int64
+	for _, stream := range s.version.ListStreams() {
+		streamStart, hash := streamEnd, md5.New()
+		streamEnd += object.ComputeStoredSize(stream)
+		if s.content.copyStream(hash, stream, sliceOrder(s.order, streamStart, streamEnd)) != nil {
 			return false
 		}
+		digests = hash.Sum(digests)
 	}
 	if s.version.PartCount > 0 {
 		digest := md5.Sum(digests)

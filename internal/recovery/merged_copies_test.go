@@ -11,8 +11,10 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/object"
 )
 
 const mebibyte = 1 << 20
@@ -23,6 +25,7 @@ type repackedVersion struct {
 	content  []byte
 	records  []format.RecordEntry
 	contents map[*clusterpb.Locator][]byte
+	openKey  object.KeyOpener
 }
 
 // newRepackedVersion takes sizes in MiB. A single size gives an object without parts.
@@ -68,7 +71,7 @@ func (v *repackedVersion) applyRelocations() (content []byte, danglingCount int)
 		return v.contents[locator] != nil
 	}
 	locators := slices.Clone(v.version.Locators)
-	for _, relocation := range planRelocations([]*indexpb.Object{v.version}, v.version.Locators, v.records, map[uint64]bool{1: true}, readRecord) {
+	for _, relocation := range planRelocations([]*indexpb.Object{v.version}, v.version.Locators, v.records, map[uint64]bool{1: true}, contentReader{readRecord, v.openKey}) {
 		if start := slices.Index(locators, relocation.OldLocators[0]); start >= 0 {
 			locators = slices.Replace(locators, start, start+len(relocation.OldLocators), relocation.NewLocator)
 		}
@@ -174,5 +177,45 @@ func TestCopiesMatchRecordsWithoutAVersionID(t *testing.T) {
 			}
 			v.requireRepaired(t)
 		}
+	}
+}
+
+// newEncryptedVersion is newRepackedVersion with encrypted parts, each of whose records holds 4 MiB of ciphertext or its end.
+func newEncryptedVersion(partSizes ...int) *repackedVersion {
+	v := newRepackedVersion(partSizes...)
+	plaintext, streams := v.content, v.version.ListStreams()
+	v.content, v.records, v.version.Locators = nil, nil, nil
+	var keys []*encryption.DataKey
+	v.openKey = func(envelope []byte) (*encryption.DataKey, error) { return keys[envelope[0]], nil }
+	for index, stream := range streams {
+		keys, stream.Envelope = append(keys, encryption.GenerateDataKey()), []byte{byte(index)}
+		v.version.Envelope = stream.Envelope
+		ciphertext := keys[index].NewEncryptor().Encrypt(nil, plaintext[:stream.Size])
+		v.content, plaintext = append(v.content, ciphertext...), plaintext[stream.Size:]
+		for data := range slices.Chunk(ciphertext, 4*mebibyte) {
+			original := &clusterpb.Locator{ExtentId: 1, StripeBlock: uint32(len(v.records)), ChecksumSeed: uint32(len(v.records)), Length: uint32(len(data))}
+			copied := &clusterpb.Locator{ExtentId: 3, ChecksumSeed: original.ChecksumSeed, Length: original.Length}
+			v.version.Locators, v.records = append(v.version.Locators, original), append(v.records, format.RecordEntry{Locator: copied})
+			v.contents[copied] = data
+		}
+	}
+	return v
+}
+
+// Without version IDs, only the decrypted bytes identify the copies.
+func TestEncryptedCopiesMatchByTheirPlaintext(t *testing.T) {
+	for _, partSizes := range [][]int{{1}, {9}, {5, 5, 1}, slices.Repeat([]int{5}, 8)} {
+		v := newEncryptedVersion(partSizes...)
+		slices.Reverse(v.records)
+		v.requireRepaired(t)
+	}
+}
+
+// Another attempt of a copy has the same plaintext and version ID, under another key.
+func TestCopyUnderAnotherDataKeyMovesNoLocator(t *testing.T) {
+	v := newEncryptedVersion(5)
+	v.openKey = newEncryptedVersion(5).openKey
+	if _, danglingCount := v.applyRelocations(); danglingCount != len(v.version.Locators) {
+		t.Errorf("the relocations leave %d of %d locators dangling, expected all", danglingCount, len(v.version.Locators))
 	}
 }

@@ -15,8 +15,11 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -85,6 +88,7 @@ func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, 
 // relocateToRepackedCopies repeats the relocations that a recovery has lost, for the dangling entries whose records the
 // repacker has copied. Nothing refers to those copies, so the collector would delete them after the release.
 func (c *Client) relocateToRepackedCopies(ctx context.Context, extentReader *reader.Reader, search *copySearch) error {
+	keys := &keyring.Cache{Source: c.control, GetMasterKey: func() *encryption.MasterKey { return c.MasterKey }}
 	var repairs errgroup.Group
 	repairs.SetLimit(concurrentRowReads)
 	for key, records := range search.recordsByKey {
@@ -92,7 +96,7 @@ func (c *Client) relocateToRepackedCopies(ctx context.Context, extentReader *rea
 			continue
 		}
 		repairs.Go(func() error {
-			if err := c.relocateKey(ctx, extentReader, key, slices.Clone(records), search.isDangling); err != nil {
+			if err := c.relocateKey(ctx, extentReader, keys, key, slices.Clone(records), search.isDangling); err != nil {
 				return fmt.Errorf("key %q in bucket %d: %w", key.Name, key.BucketID, err)
 			}
 			return nil
@@ -102,7 +106,9 @@ func (c *Client) relocateToRepackedCopies(ctx context.Context, extentReader *rea
 }
 
 // relocateKey replaces the locators of key in the extents of isDangling by their copies among records.
-func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, key index.Key, records []format.RecordEntry, isDangling map[uint64]bool) error {
+func (c *Client) relocateKey(
+	ctx context.Context, extentReader *reader.Reader, keys *keyring.Cache, key index.Key, records []format.RecordEntry, isDangling map[uint64]bool,
+) error {
 	references, err := c.index.GetReferences(ctx, []index.Key{key})
 	if err != nil {
 		return err
@@ -111,7 +117,7 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 	if err != nil {
 		return err
 	}
-	if err := c.loadParts(ctx, key, versions, isDangling); err != nil {
+	if err := c.loadStreams(ctx, key, versions, isDangling); err != nil {
 		return err
 	}
 	readRecord := func(locator *clusterpb.Locator, visit func([]byte)) bool {
@@ -122,7 +128,18 @@ func (c *Client) relocateKey(ctx context.Context, extentReader *reader.Reader, k
 		data.Release()
 		return err == nil
 	}
-	relocations := planRelocations(versions, references[0].Locators, records, isDangling, readRecord)
+	var keyErr error
+	openKey := func(envelope []byte) (*encryption.DataKey, error) {
+		dataKey, _, err := keys.OpenEnvelope(ctx, envelope)
+		keyErr = cmp.Or(keyErr, err)
+		return dataKey, err
+	}
+	relocations := planRelocations(versions, references[0].Locators, records, isDangling, contentReader{readRecord, openKey})
+	if errors.Is(keyErr, encryption.ErrWrongKey) && c.ReplacementKey == nil { // The release would delete the copies.
+		return fmt.Errorf("its copies cannot be verified; put the cluster's master-key.json into the security directory of this command, and repeat it: %w", keyErr)
+	} else if errors.Is(keyErr, flow.ErrControlUnavailable) {
+		return keyErr
+	}
 	relocations = slices.DeleteFunc(relocations, func(relocation *indexpb.Relocation) bool {
 		return !slices.ContainsFunc(relocation.OldLocators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] })
 	})
@@ -155,17 +172,17 @@ func (c *Client) listVersions(ctx context.Context, key index.Key) (rows []*index
 	return rows, nil
 }
 
-// loadParts sets the parts, which a listing omits, of those of versions that have several, and a locator in isDangling.
-func (c *Client) loadParts(ctx context.Context, key index.Key, versions []*indexpb.Object, isDangling map[uint64]bool) error {
+// loadStreams sets the parts and the envelope, which a listing omits, of those of versions that have a locator in isDangling.
+func (c *Client) loadStreams(ctx context.Context, key index.Key, versions []*indexpb.Object, isDangling map[uint64]bool) error {
 	var reads errgroup.Group
 	reads.SetLimit(concurrentRowReads)
 	for _, version := range versions {
-		if version.PartCount < 2 || !slices.ContainsFunc(version.Locators, func(locator *clusterpb.Locator) bool { return isDangling[locator.ExtentId] }) {
+		if !refersToAny(version.Locators, isDangling) {
 			continue
 		}
 		reads.Go(func() error {
 			row, err := c.index.GetVersion(ctx, key, version.Selector())
-			version.Parts = row.GetParts()
+			version.Parts, version.Envelope = row.GetParts(), row.GetEnvelope()
 			if errors.Is(err, index.ErrNotFound) || errors.Is(err, index.ErrBucketDeleted) {
 				return nil
 			}
@@ -177,9 +194,9 @@ func (c *Client) loadParts(ctx context.Context, key index.Key, versions []*index
 
 // planRelocations is matchVersions, and matchByETag for each of versions that keeps a dangling locator after that.
 func planRelocations(
-	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool, readRecord recordReader,
+	versions []*indexpb.Object, allLocators []*clusterpb.Locator, records []format.RecordEntry, isDangling map[uint64]bool, content contentReader,
 ) (relocations []*indexpb.Relocation) {
-	records = removeUnreadableDuplicates(records, readRecord)
+	records = removeUnreadableDuplicates(records, content.readRecord)
 	slices.SortStableFunc(records, func(a, b format.RecordEntry) int {
 		return cmp.Compare(cluster.GetExtentSequence(a.Locator.ExtentId), cluster.GetExtentSequence(b.Locator.ExtentId))
 	})
@@ -199,7 +216,7 @@ func planRelocations(
 		if version.PartCount == 0 {
 			candidates = slices.Concat(recordsByVersion[version.VersionId], recordsByVersion[unknownVersionID])
 		}
-		relocations = append(relocations, matchByETag(version, candidates, isDangling, readRecord)...)
+		relocations = append(relocations, matchByETag(version, candidates, isDangling, content)...)
 	}
 	return append(relocations, seedMatches...)
 }

@@ -85,6 +85,7 @@ const SealedPayloads = Release050
 
 // ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
 const ExtraMirroredParity = Release050
+
 // Encryption adds the master key, the key ring and its archive, wrapped secrets, and the envelopes of rows.
 const Encryption = Release050
 

@@ -114,6 +114,11 @@ func (r *request) checkRequest(header http.Header) error {
 	if err := r.checkHeaders(header); err != nil {
 		return err
 	}
+	if algorithm := header.Get(encryptionHeader); algorithm != "" {
+		if err := r.confirmEncryption(algorithm, errInvalidArgument); err != nil {
+			return err
+		}
+	}
 	r.conditions = parseConditions(header)
 	if r.conditions.ifMatch != "" {
 		if err := r.checkOverride("if-match", "if-unmodified-since"); err != nil {

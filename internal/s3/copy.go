@@ -37,6 +37,7 @@ func (r *request) copyObject() error {
 	}
 	r.setVersionHeader(&info)
 	r.setExpirationHeader(&info)
+	r.setEncryptionHeader(info.IsEncrypted)
 	document := newXMLDocument("CopyObjectResult", 0)
 	document.addLastModified(info.Modified)
 	document.addETag(info.ETag)
@@ -75,12 +76,14 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 		if err := selfCopy.checkChanges(); err != nil {
 			return info, err
 		}
+		r.isCopyEncrypted = source.IsEncrypted || selfCopy.requestsEncryption()
 		err = r.runWithKeepalive(func() (err error) {
 			info, err = selfCopy.commitCopy()
 			return err
 		})
 		return info, err
 	}
+	r.isCopyEncrypted = r.store.CanEncrypt()
 	err = r.runWithKeepalive(func() error {
 		return r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
 			info, err = r.storeObject(content, metadata)
@@ -134,6 +137,7 @@ func (r *request) copyPart() error {
 		return err
 	}
 	var part object.Part
+	r.isCopyEncrypted = r.store.CanEncrypt()
 	err = r.runWithKeepalive(func() error {
 		return r.copyRange(source, selected, algorithm, func(content object.Content) (err error) {
 			part, err = r.store.PutPart(r.ctx, r.address(), r.query.Get("uploadId"), number, content)
@@ -143,6 +147,7 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHeader(part.IsEncrypted)
 	document := newXMLDocument("CopyPartResult", 0)
 	document.addTime("LastModified", part.Modified)
 	document.addETag(part.ETag)

@@ -80,6 +80,7 @@ var (
 	errNoSuchLifecycle        = &apiError{404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."}
 	errNoSuchLock             = &apiError{404, "NoSuchObjectLockConfiguration", ""}
 	errNoBucketLock           = &apiError{404, "ObjectLockConfigurationNotFoundError", "The bucket has no object lock configuration."}
+	errNoBucketEncryption     = &apiError{404, "ServerSideEncryptionConfigurationNotFoundError", "The cluster does not encrypt yet, because it has no master key."}
 	errNoSuchTagSet           = &apiError{404, "NoSuchTagSet", "The bucket has no tags."}
 	errNoSuchVersion          = &apiError{404, "NoSuchVersion", "The key has no object with this version ID."}
 	errNoSuchUpload           = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}

@@ -150,6 +150,7 @@ func (o *objectResponse) writeHeaders() {
 	r.setHeader("Content-Length", strconv.FormatInt(o.selected.length, 10))
 	r.setMetadataHeaders(o.info.Metadata, o.overrides)
 	r.setVersionHeader(o.info)
+	r.setEncryptionHeader(o.info.IsEncrypted)
 	r.setExpirationHeader(o.info)
 	r.setLockHeaders(o.info.Metadata.Lock)
 	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 {

@@ -23,6 +23,8 @@ type headerRule struct {
 	isDate bool
 	// allowsEmpty means that an empty value selects the default. Otherwise only a read accepts it.
 	allowsEmpty bool
+	// errOperation, if set, is the response of any other operation.
+	errOperation *apiError
 	// errEmpty, if set, is every operation's response to an empty value.
 	errEmpty *apiError
 }
@@ -33,7 +35,7 @@ var (
 	bodyWrites  = []string{
 		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
 		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
-		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold",
+		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold", "PutBucketEncryption",
 	}
 	creations    = []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}
 	conditionals = slices.Concat(objectReads, []string{"PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"})
@@ -96,7 +98,13 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Bucket-Namespace":            {values: []string{"global"}, allowsEmpty: true},
 	"X-Amz-Object-Ownership":            {values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}, allowsEmpty: true},
 	"X-Amz-Object-Annotation-Directive": {allowsEmpty: true},
-	"X-Amz-Server-Side-Encryption":      {values: []string{}, allowsEmpty: true},
+
+	// minio-go repeats the header in the completion of a multipart upload.
+	encryptionHeader: {
+		operations:   slices.Concat(creations, []string{"UploadPart", "UploadPartCopy", "CompleteMultipartUpload"}),
+		errOperation: errInvalidArgument, allowsEmpty: true,
+	},
+	"X-Amz-Server-Side-Encryption-Bucket-Key-Enabled": {values: []string{"false"}, allowsEmpty: true},
 })
 
 func addChecksumRules(rules map[string]headerRule) map[string]headerRule {
@@ -160,7 +168,7 @@ func (r *request) checkHeaderValue(name, value string, rule *headerRule) error {
 	case value == "":
 		return errInvalidArgument.withMessage("The header %s is empty.", strings.ToLower(name))
 	case rule.operations != nil && !slices.Contains(rule.operations, r.operation.name):
-		return errNotImplemented.withMessage("%s does not support the header %s.", r.operation.name, strings.ToLower(name))
+		return cmp.Or(rule.errOperation, errNotImplemented).withMessage("%s does not support the header %s.", r.operation.name, strings.ToLower(name))
 	case rule.values != nil && !slices.ContainsFunc(rule.values, func(supported string) bool { return strings.EqualFold(supported, value) }):
 		return cmp.Or(rule.errValue, errNotImplemented).withMessage("The header %s is not supported with the value %.64q.", strings.ToLower(name), value)
 	case rule.isDate && !isRead:

@@ -47,6 +47,7 @@ func (r *request) sendKeepalive() error {
 		if r.expectsVersionID {
 			r.setHeader("x-amz-version-id", object.FormatVersionID(r.copyVersionID))
 		}
+		r.setEncryptionHeader(r.isCopyEncrypted)
 		r.writeStatus(http.StatusOK)
 		text = xmlDeclaration
 	}

@@ -19,10 +19,12 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
+	isEncrypted := r.store.CanEncrypt()
 	uploadID, err := r.store.CreateUpload(r.ctx, r.address(), object.Upload{Metadata: metadata, Checksum: declared})
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHeader(isEncrypted)
 	if declared.Algorithm != checksum.None {
 		r.setHeader("x-amz-checksum-algorithm", declared.Algorithm.String())
 		r.setChecksumTypeHeader(declared)
@@ -85,6 +87,7 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	r.setETag(part.ETag)
+	r.setEncryptionHeader(part.IsEncrypted)
 	r.setChecksumHeader(part.Checksum, 0)
 	return r.writeEmpty(http.StatusOK)
 }

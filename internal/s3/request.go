@@ -52,6 +52,8 @@ type request struct {
 	// status is zero until the response headers are final.
 	status    int
 	sentBytes int64
+	// isCopyEncrypted means that the result of the copy in progress is certain to be encrypted.
+	isCopyEncrypted bool
 	// isKeepaliveSent means that sendKeepalive has sent the status.
 	isKeepaliveSent bool
 	// copyVersionID is the object.Content.VersionID of CopyObject, whose headers can precede its commit.

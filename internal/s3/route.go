@@ -132,7 +132,7 @@ func findSubresource(method string, query sigv4.Query) string {
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "object-lock", "retention", "legal-hold"}
+var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "object-lock", "retention", "legal-hold"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -174,6 +174,12 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"DeleteBucketCors", (*request).deleteBucketCORS, targetBucket, permissionWrite}
 	case routeKey{http.MethodPut, "versioning"}:
 		return operation{"PutBucketVersioning", (*request).putBucketVersioning, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "encryption"}:
+		return operation{"GetBucketEncryption", (*request).getBucketEncryption, targetAnyKey, permissionAny}
+	case routeKey{http.MethodPut, "encryption"}:
+		return operation{"PutBucketEncryption", (*request).putBucketEncryption, targetBucket, permissionWrite}
+	case routeKey{http.MethodDelete, "encryption"}:
+		return operation{"DeleteBucketEncryption", (*request).deleteBucketEncryption, targetBucket, permissionWrite}
 	case routeKey{http.MethodGet, "lifecycle"}:
 		return operation{"GetBucketLifecycle", (*request).getBucketLifecycle, targetBucket, permissionAny}
 	case routeKey{http.MethodPut, "lifecycle"}:

@@ -21,13 +21,18 @@ type selfCopy struct {
 	putConditions object.Conditions
 }
 
+func (c *selfCopy) requestsEncryption() bool { return c.getHeader(encryptionHeader) != "" }
+
 func (c *selfCopy) keepsBytes() bool {
+	if c.requestsEncryption() && !c.source.IsEncrypted {
+		return false
+	}
 	return c.metadata.Lock == nil && c.algorithm == c.source.Checksum.Algorithm && slices.EqualFunc(c.metadata.Tags, c.source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
 }
 
 // checkChanges refuses a copy that changes nothing, unless it restores the null version of a versioned bucket.
 func (c *selfCopy) checkChanges() error {
-	if !c.keepsBytes() || c.replacesMetadata() {
+	if !c.keepsBytes() || c.replacesMetadata() || c.requestsEncryption() {
 		return nil
 	}
 	if c.selectsNullVersion {
@@ -35,7 +40,7 @@ func (c *selfCopy) checkChanges() error {
 			return err
 		}
 	}
-	return errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm.")
+	return errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm, or request encryption.")
 }
 
 // findCurrentObject returns the object that the copy supersedes, or nil.

@@ -89,6 +89,7 @@ func (r *request) setCreatedVersionHeaders(info *object.Info) {
 		r.setHeader("x-amz-version-id", info.VersionID)
 	}
 	r.setExpirationHeader(info)
+	r.setEncryptionHeader(info.IsEncrypted)
 }
 
 // describeAbsentVersion returns the response to the error of a read of the request's version, and sets its headers.

@@ -19,6 +19,7 @@ func (c *Cluster) NewRecoveryClient() *recovery.Client {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	client.MasterKey = c.GetMasterKey()
 	return client
 }
 

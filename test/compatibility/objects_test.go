@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"crypto/sha256"
+	_ "embed"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -44,9 +46,18 @@ var (
 	metadata = object.Metadata{ContentType: "image/jpeg", Headers: []object.Header{{Name: "x-amz-meta-camera", Value: "X100"}}}
 )
 
+// exampleMasterKey encrypts the archives. A cluster that starts on an archive from before release 0.5.0 activates it.
+//
+//go:embed testdata/example-master-key.json
+var exampleMasterKey []byte
+
 func newClusterOptions() testcluster.Options {
+	masterKey, err := encryption.DecodeMasterKey(exampleMasterKey)
+	if err != nil {
+		panic(err)
+	}
 	return testcluster.Options{
-		Seed: 1, NodesPerSite: 4, DrivesPerNode: 1, LogLevel: slog.LevelError,
+		Seed: 1, NodesPerSite: 4, DrivesPerNode: 1, LogLevel: slog.LevelError, MasterKey: masterKey,
 		// The control store holds access keys, so the archives have a placeholder instead of a secret.
 		RootKey: config.RootKey{AccessKey: "EXAMPLE", SecretKey: "example"},
 		// The two-site object is not re-encoded before the test has read it.

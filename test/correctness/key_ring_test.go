@@ -26,6 +26,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -156,11 +157,9 @@ func (f *fixture) expireArchivedRings(controlIndex int) {
 func TestAcceptedLossOfControlFindsAKeyWhoseFirstArchiveHasExpired(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{
-			Seed: 1, NodesPerSite: 6, DrivesPerNode: 2,
-			ModifyConfig: assignRoles([][]config.Role{rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole}),
-			Settings:     map[string]string{"collection_interval": "2s"},
-		})
+		options := makeOptionsWithRoles(rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		options.Settings = map[string]string{"collection_interval": "2s"}
+		f := newFixture(t, options)
 		voters := f.listReplicaHolders(node.ControlStoreDirectory)
 		keys := f.putObjects(0, "before", 1)
 		time.Sleep(maxLostWrites)
@@ -181,53 +180,73 @@ func TestAcceptedLossOfControlFindsAKeyWhoseFirstArchiveHasExpired(t *testing.T)
 	})
 }
 
-// The control nodes have no data drives and are all restored from copies that precede a key, so nothing contradicts them.
-func TestCollectorKeepsTheArchiveOfAKeyThatControlLacks(t *testing.T) {
-	t.Parallel()
-	for name, isStray := range map[string]bool{"stray extent": true, "extent with a row": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, testcluster.Options{
-					Seed: 1, NodesPerSite: 6, DrivesPerNode: 2,
-					ModifyConfig: assignRoles([][]config.Role{controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl}),
-					Settings:     map[string]string{"collection_interval": "1s", "quarantine_period": "0s", "writer_lease": "6s", "epoch_interval": "2s"},
-				})
-				voters := f.listReplicaHolders(node.ControlStoreDirectory)
-				time.Sleep(maxLostWrites)
-				gateway := slices.IndexFunc(f.ListNodes(), func(nodeIndex int) bool { return !slices.Contains(voters, nodeIndex) })
-				copies := f.copyNodeDisks(voters...)
-				if isStray {
-					for range 20 { // The restored copies do not reach the IDs of the later extents.
-						_, err := f.Node(gateway).Control.AllocateExtents(t.Context(), cluster.AllocationRequest{WriterID: 1, Count: 16})
-						requireNoError(t, err)
-					}
-					requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
-					time.Sleep(maxLostWrites)
-				}
-				f.RotateMasterKey()
-				f.waitForNewestWriteKey(0)
-				keyID := keyring.FindWriteKey(f.Node(0).Control.Map()).Id
-				hasKey := func() bool {
-					return slices.ContainsFunc(f.Node(0).Control.Map().KeyRing.GetKeys(), func(key *clusterpb.ClusterKey) bool { return key.Id == keyID })
-				}
+// controlFork is a cluster whose control voters were restored from copies that precede a rotation. The index has
+// objects under the cluster key of that discarded history.
+type controlFork struct {
+	*fixture
+	voters, others []int
+	objectKeys     []string
+	clusterKeyID   uint64
+}
 
-				f.crashAndRestore(copies)
-				f.Start(f.ListNodes()...)
-				time.Sleep(2 * maxLostWrites)
-				requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(0).Control))
-				time.Sleep(time.Minute)
-				if hasKey() {
-					t.Fatalf("the restored control has cluster key %016x, expected an older ring", keyID)
-				}
-				f.acceptDataLoss(voters...)
-				f.WaitUntilReady()
-				if !hasKey() {
-					t.Errorf("cluster key %016x is lost", keyID)
-				}
-			})
-		})
+// newControlFork starts the nodes with the master key from before the rotation if restoresKeyFiles.
+func newControlFork(t *testing.T, restoresKeyFiles bool) *controlFork {
+	options := makeOptionsWithRoles(rolesWithoutControl, rolesWithoutControl, rolesWithoutControl, controlRole, controlRole, controlRole)
+	options.Settings = map[string]string{"collection_interval": "1s", "quarantine_period": "0s", "writer_lease": "6s", "epoch_interval": "2s"}
+	f := &controlFork{fixture: newFixture(t, options)}
+	f.others, f.voters = f.ListNodes()[:9], f.ListNodes()[9:]
+	f.objectKeys = f.putObjects(0, "shared", 1)
+	time.Sleep(maxLostWrites)
+	copies, formerKey := f.copyNodeDisks(f.voters...), f.GetMasterKey()
+	f.RotateMasterKey()
+	f.waitForNewestWriteKey(0)
+	f.objectKeys = append(f.objectKeys, f.putObjects(0, "discarded", 1)...)
+	f.clusterKeyID = uint64(f.findClusterKeyID(f.objectKeys[1]))
+	f.crashAndRestore(copies)
+	if restoresKeyFiles {
+		f.WriteMasterKey(formerKey)
 	}
+	f.Start(f.ListNodes()...)
+	f.Attest(f.voters...) // The attestation is false.
+	return f
+}
+
+func (f *controlFork) hasClusterKey() bool {
+	return slices.ContainsFunc(f.Node(0).Control.Map().KeyRing.GetKeys(), func(key *clusterpb.ClusterKey) bool { return key.Id == f.clusterKeyID })
+}
+
+func TestRestoredControlFindsTheKeyOfTheDiscardedHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newControlFork(t, false)
+		f.waitForNewestWriteKey(0)
+		if keys := f.Node(0).Control.Map().KeyRing.Keys; len(keys) != 2 || !f.hasClusterKey() {
+			t.Fatalf("the ring is %v, expected the first key and %016x", keys, f.clusterKeyID)
+		}
+		f.waitUntilReadable(f.objectKeys)
+	})
+}
+
+func TestRecoveryMergesAKeyThatOnlyADiscardedHistoryHas(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newControlFork(t, true)
+		f.WaitUntilReady()
+		requireNoError(t, backup.RequestCheckpoints(t.Context(), f.Node(f.voters[0]).Control))
+		time.Sleep(time.Minute) // The retention of the discarded history's extents ends.
+		if result := f.readObjects(0, f.objectKeys[1:]); f.hasClusterKey() || result.ErrorCount != 1 {
+			t.Fatalf("the served history gave %+v, expected an error, because it lacks cluster key %016x", result, f.clusterKeyID)
+		}
+		f.WipeIndexDisks(f.voters...)
+		f.WriteMasterKey(f.GetMasterKey())
+		f.Start(f.voters...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.HistoryMs = recovery.LatestHistoryMs
+		_, err := client.Recover(t.Context())
+		requireNoError(t, err)
+		f.requireKeys(0, f.objectKeys, nil)
+	})
 }
 
 // strayAllocator returns extents without a row: it allocates object extents, and changes the kind in their IDs.
@@ -250,7 +269,7 @@ func TestSweepKeepsAStrayCatalogExtentWithAKeyThatControlLacks(t *testing.T) {
 		message, err := (&clusterpb.KeyRing{Keys: []*clusterpb.ClusterKey{{Id: 7}}}).MarshalVT()
 		requireNoError(t, err)
 		dependencies := extent.Dependencies{Source: source, Table: strayAllocator{source}, Drives: drives}
-		writer := archive.NewWriter(archive.WriterConfig{Dependencies: dependencies, WriterID: 1}, cluster.CatalogExtent)
+		writer := archive.NewWriter(archive.WriterConfig{Dependencies: dependencies, WriterID: 1, IsControlConnected: func() bool { return true }}, cluster.CatalogExtent)
 		location, err := writer.Append(t.Context(), backup.KeyRingLabel, message)
 		requireNoError(t, err)
 		time.Sleep(40 * time.Second)
@@ -322,10 +341,7 @@ func TestArchivedKeysAreCheckedWithOnlyTheStorageRole(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		storageRole, otherRoles := []config.Role{config.RoleStorage}, []config.Role{config.RoleGateway, config.RoleIndex, config.RoleControl}
-		f := newFixture(t, testcluster.Options{
-			Seed: 1, NodesPerSite: 6, DrivesPerNode: 2,
-			ModifyConfig: assignRoles([][]config.Role{otherRoles, otherRoles, otherRoles, storageRole, storageRole, storageRole}),
-		})
+		f := newFixtureWithRoles(t, otherRoles, otherRoles, otherRoles, storageRole, storageRole, storageRole)
 		time.Sleep(maxLostWrites)
 		firstID := f.listExtents(func(row *clusterpb.Extent) bool { return cluster.GetExtentKind(row.Id) == cluster.CatalogExtent })[0].Id
 		storageNode := f.Node(len(f.ListNodes()) - 1)

@@ -13,14 +13,13 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/encryption"
-	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // keyReportDelay covers a reload of the key files, a heartbeat, an activation and its map update.
-const keyReportDelay = 10 * time.Second
+const keyReportDelay = 5 * time.Second
 
 func (f *fixture) addOwnerKey() adminapi.AccessKey {
 	key, err := callAdmin(f, 0, adminapi.CreateKey, adminapi.AccessKey{Owner: "owner", Unrestricted: true})
@@ -52,18 +51,9 @@ func (f *fixture) requireRecoveredAccessKeys(keys ...adminapi.AccessKey) {
 	requireNoError(f.t, err)
 	f.WaitUntilReady()
 	for _, key := range append(keys, adminapi.AccessKey{ID: f.RootKey.AccessKey, Secret: f.RootKey.SecretKey}) {
-		f.requireSecret(key)
-	}
-}
-
-func (f *fixture) requireSecret(key adminapi.AccessKey) {
-	f.t.Helper()
-	stored := f.Node(0).Control.Map().AccessKeys[key.ID]
-	if stored == nil {
-		f.t.Fatalf("access key %s is lost", key.ID)
-	}
-	if actual, err := (&keyring.Cache{GetMasterKey: f.MasterKey}).DecryptSecret(stored); actual != key.Secret {
-		f.t.Errorf("access key %s gave the secret %q and error %v, expected %q", key.ID, actual, err, key.Secret)
+		if actual := f.DecryptSecret(f.Node(0).Control.Map().AccessKeys[key.ID]); actual != key.Secret {
+			f.t.Errorf("access key %s has the secret %q, expected %q", key.ID, actual, key.Secret)
+		}
 	}
 }
 
@@ -106,7 +96,6 @@ func TestRecoveryAfterKeyRotationsLosesNoAccessKey(t *testing.T) {
 		f.RotateMasterKey()
 		f.WaitUntilMasterKeyActive()
 		f.RotateMasterKey(0) // This rotation is incomplete when the metadata is lost.
-		// No master key holds the second root key, with which the nodes restart.
 		f.rotateRootKey()
 		f.Shutdown(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
@@ -151,58 +140,6 @@ func TestMasterKeyRotationWaitsForEveryNode(t *testing.T) {
 	})
 }
 
-func TestMasterKeyWaitsForItsClusterVersion(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, OmitsMasterKey: true, ModifyEnvironment: func(_ int, environment *node.Environment) {
-			environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.Encryption - 1}
-		}})
-		key := f.addOwnerKey()
-		f.requireKeyFinding("KEY_FILE_WRONG")
-		masterKey := f.RotateMasterKey(0)
-		f.rotateRootKey()
-		controlIndexes := slices.DeleteFunc(f.ListNodes()[1:], func(index int) bool { return !f.Config.Nodes[index].HasRole(config.RoleControl) })
-		f.requireKeyFinding("KEY_FILE_WRONG", controlIndexes...)
-
-		// The master key holds the former root key even before it is active.
-		f.WriteMasterKey(masterKey)
-		f.requireKeyFinding("KEY_FILE_WRONG")
-		f.requireActiveMasterKey(0)
-		f.restartWithEmptyIndexDisks()
-		f.requireRecoveredAccessKeys(key)
-	})
-}
-
-func TestRecoveryPointIsRewrittenUnderANewKey(t *testing.T) {
-	t.Parallel()
-	for name, changeKey := range map[string]func(*fixture){
-		"first master key": func(f *fixture) {
-			f.RotateMasterKey()
-			f.WaitUntilMasterKeyActive()
-		},
-		"root key": func(f *fixture) {
-			for _, nodeIndex := range f.ListNodes() {
-				f.Shutdown(nodeIndex)
-				f.Start(nodeIndex)
-				f.WaitUntilReady()
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, testcluster.Options{Seed: 1, OmitsMasterKey: true})
-				key := f.addOwnerKey()
-				time.Sleep(maxLostWrites)
-				f.rotateRootKey()
-				changeKey(f)
-				f.requireKeyFinding("KEY_FILE_WRONG")
-				f.restartWithEmptyIndexDisks()
-				f.requireRecoveredAccessKeys(key)
-			})
-		})
-	}
-}
-
 func TestWrongMasterKeyGivesAnErrorAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -228,22 +165,6 @@ func TestWrongMasterKeyGivesAnErrorAndLosesNothing(t *testing.T) {
 			t.Fatalf("the recovery gave error %v, expected one that names master key %v", err, f.GetMasterKey().ID())
 		}
 		f.WriteMasterKey(f.GetMasterKey())
-		time.Sleep(keyReportDelay)
-		f.requireRecoveredAccessKeys(key)
-	})
-}
-
-func TestWrongRootKeyGivesAnErrorAndLosesNothing(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, OmitsMasterKey: true})
-		key := f.addOwnerKey()
-		f.WriteRootKeyFile(config.GenerateRootKey())
-		f.restartWithEmptyIndexDisks()
-		if _, err := f.recoverMetadata(); err == nil || !strings.Contains(err.Error(), "root-key.json") {
-			t.Fatalf("the recovery gave error %v, expected one that names root-key.json", err)
-		}
-		f.WriteRootKeyFile(f.RootKey)
 		time.Sleep(keyReportDelay)
 		f.requireRecoveredAccessKeys(key)
 	})
@@ -280,5 +201,31 @@ func TestRecoveryReinstallsNoRevokedRootKey(t *testing.T) {
 		f.requireKeyFinding("MASTER_KEY_LOST")
 		f.requireSuccess(http.MethodGet, objectKeys[0], "")
 		f.requireKeys(0, objectKeys, nil)
+	})
+}
+
+func TestMasterKeyWaitsForItsClusterVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		version := release.Encryption - 1
+		f := newFixture(t, testcluster.Options{Seed: 1, ModifyEnvironment: func(_ int, environment *node.Environment) {
+			environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
+		}})
+		key := f.addOwnerKey()
+		version = release.Encryption
+		for _, nodeIndex := range f.ListNodes() {
+			f.requireActiveMasterKey(0)
+			f.Shutdown(nodeIndex)
+			f.Start(nodeIndex)
+			f.WaitUntilReady()
+		}
+		f.WaitUntilMasterKeyActive()
+		// From now on, the recovery points do not depend on root-key.json.
+		time.Sleep(maxLostWrites)
+		f.restartWithEmptyIndexDisks()
+		f.Kill(f.ListNodes()...)
+		f.WriteRootKeyFile(config.GenerateRootKey())
+		f.Start(f.ListNodes()...)
+		f.requireRecoveredAccessKeys(key)
 	})
 }

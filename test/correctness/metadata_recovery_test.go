@@ -96,7 +96,6 @@ func TestRecoveryFromTheLossOfAllMetadata(t *testing.T) {
 		requireNoError(t, err)
 		for round := range 2 { // The second round starts from what the recovered cluster has written.
 			time.Sleep(maxLostWrites)
-			previous := f.Node(0).Control.Map()
 			f.WipeIndexDisks(f.ListNodes()...)
 			f.Start(f.ListNodes()...)
 			report, err := f.recoverMetadata()
@@ -108,10 +107,10 @@ func TestRecoveryFromTheLossOfAllMetadata(t *testing.T) {
 			present = append(present, f.putObjects(2, fmt.Sprint("round", round), 3)...)
 			f.requireKeys(3, present, absent)
 			current := f.Node(0).Control.Map()
-			if actual, expected := current.AccessKeys[key.ID].GetSecret(), previous.AccessKeys[key.ID].Secret; actual != expected {
+			if actual, expected := f.DecryptSecret(current.AccessKeys[key.ID]), key.Secret; actual != expected {
 				t.Fatalf("the access key has the secret %q, expected %q", actual, expected)
 			}
-			f.requireNoSecretOnDrives(current.AccessKeys[key.ID].Secret)
+			f.requireNoSecretOnDrives(key.Secret)
 		}
 		f.releaseAndConverge()
 	})

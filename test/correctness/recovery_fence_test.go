@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
-	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -83,13 +82,13 @@ func TestRefusedRecoveryFencesNoDrive(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 6})
 		time.Sleep(maxLostWrites)
 		voters := f.listReplicaHolders(node.ControlStoreDirectory)
-		mountAgain, rootKey := f.unmountIndexDisks(voters), f.RootKey
-		f.WriteRootKey(config.GenerateRootKey())
+		mountAgain := f.unmountIndexDisks(voters)
+		f.WriteMasterKey(nil, voters...)
 		f.Start(voters...)
-		if _, err := f.recoverMetadata(); err == nil || !strings.Contains(err.Error(), "another root-key.json") {
+		if _, err := f.recoverMetadata(); err == nil || !strings.Contains(err.Error(), "there is no master-key.json") {
 			t.Fatalf("the recovery gave error %v, expected a refusal", err)
 		}
-		f.WriteRootKey(rootKey)
+		f.WriteMasterKey(f.GetMasterKey())
 		mountAgain()
 		for _, gatewayIndex := range voters {
 			f.requirePut(gatewayIndex)

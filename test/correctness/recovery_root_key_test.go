@@ -16,7 +16,7 @@ import (
 func TestRecoveryKeepsAccessKeysAfterARotationOfTheRootKey(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, OmitsMasterKey: true})
 		other, err := callAdmin(f, 0, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Unrestricted: true})
 		requireNoError(t, err)
 		time.Sleep(maxLostWrites)
@@ -40,7 +40,7 @@ func TestRecoveryKeepsAccessKeysAfterARotationOfTheRootKey(t *testing.T) {
 func TestRecoveryKeepsAccessKeysAfterARestartWithAnotherRootKey(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, OmitsMasterKey: true})
 		rotated, err := callAdmin(f, 0, adminapi.RotateKey, adminapi.KeyRequest{ID: f.RootKey.AccessKey})
 		requireNoError(t, err)
 		time.Sleep(maxLostWrites)
@@ -64,7 +64,7 @@ func TestRecoveryWithAnotherRootKeyDiscardsNoAccessKeyUnasked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, OmitsMasterKey: true})
 				time.Sleep(maxLostWrites)
 				expected := f.RootKey
 				f.WipeIndexDisks(f.ListNodes()...)

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -42,6 +43,48 @@ func TestMetadataRecoveryWithASiteDown(t *testing.T) {
 	c.runAdminCommand("recover", "--release")
 	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
+}
+
+// The master key is rotated under load, each time just before a site is killed. Then every index directory is destroyed.
+func TestMasterKeyRotationsWithCrashesAndARecoveryLoseNothing(t *testing.T) {
+	skipUnlessFullSize(t)
+	c := startCluster(t, newScheduleSettings())
+	running := c.startLoad(newScheduleWorkload(), schedulePutRate)
+	for site := range siteCount {
+		time.Sleep(4 * time.Second)
+		c.runAdminCommand("master-key", "rotate")
+		time.Sleep(time.Duration(site) * time.Second) // The kills fall before, into and after the activation.
+		endOutage := c.beginOutage(c.selectSite(site), false)
+		c.stopNodes(syscall.SIGKILL, c.selectSite(site)...)
+		c.startNodes(c.selectSite(site)...)
+		c.waitUntilReady(c.members...)
+		endOutage()
+		c.waitForMasterKey()
+	}
+	time.Sleep(4 * time.Second)
+	running.stop()
+	time.Sleep(recoveryLossWindow)
+
+	c.stopNodes(syscall.SIGKILL, c.members...)
+	for _, m := range c.members {
+		c.emptyDirectory(m.IndexDirectory)
+	}
+	c.startNodes(c.members...)
+	c.runAdminCommand("recover", "--confirm")
+	c.verifyHistory()
+}
+
+// waitForMasterKey waits until the key in the security directory, which all nodes share, is active.
+func (c *testCluster) waitForMasterKey() {
+	key, err := c.Config.LoadMasterKey()
+	c.requireSuccess(err)
+	c.waitUntil(recoveryTimeout, func() error {
+		if actual := callAdmin(c, adminapi.GetStatus, adminapi.Empty{}).Recovery.MasterKeyID; actual != key.ID().String() {
+			return fmt.Errorf("master key %q is active, expected %v", actual, key.ID())
+		}
+		return nil
+	})
+	c.runAdminCommand("master-key", "verify", c.Config.MasterKeyPath())
 }
 
 // Clients, splits, repacking and collection run when every index directory is destroyed, and the clients continue during the recovery.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/test/apimodel"
 	"github.com/tristore/tristore/test/filesearch"
+	"github.com/tristore/tristore/test/filesearch/clustersearch"
 )
 
 // Under load, deleted versions are restored while one site is down, and erased while another one is killed and restarted.
@@ -36,8 +38,16 @@ func TestUndeleteAndErasureThroughSiteOutages(t *testing.T) {
 	c.waitUntil(recoveryTimeout, versions.CheckRestored)
 	c.startNodes(c.selectSite(2)...)
 	c.waitUntilReady(c.members...)
-	if paths, _ := c.findErasedText(); len(paths) == 0 {
-		t.Fatal("no file has the restored versions")
+	var erasedTexts []string
+	c.waitUntil(recoveryTimeout, func() (err error) {
+		erasedTexts, err = clustersearch.FetchWrappedKeys(t.Context(), c.Config, apimodel.DeletedBucket, apimodel.DeletedPrefix)
+		return err
+	})
+	erasedTexts = append(erasedTexts, apimodel.ErasedText)
+	for _, text := range erasedTexts {
+		if paths, _ := c.findTexts(text); len(paths) == 0 {
+			t.Fatalf("no file has the text %q of the restored versions", text)
+		}
 	}
 
 	c.waitUntil(recoveryTimeout, versions.Delete)
@@ -52,7 +62,7 @@ func TestUndeleteAndErasureThroughSiteOutages(t *testing.T) {
 		if remaining := callAdmin(c, adminapi.GetErasure, adminapi.Empty{}).Remaining; len(remaining) > 0 {
 			return fmt.Errorf("the erasure is incomplete in %v", remaining)
 		}
-		paths, err := c.findErasedText()
+		paths, err := c.findTexts(erasedTexts...)
 		if len(paths) > 0 {
 			t.Fatalf("the erased versions remain in %v", paths)
 		}
@@ -62,13 +72,12 @@ func TestUndeleteAndErasureThroughSiteOutages(t *testing.T) {
 	c.verifyConvergence()
 }
 
-func (c *testCluster) findErasedText() (paths []string, lastErr error) {
+func (c *testCluster) findTexts(texts ...string) (paths []string, lastErr error) {
 	for _, m := range c.members {
 		for _, directory := range append(slices.Clone(m.Drives), m.IndexDirectory) {
-			found, err := filesearch.FindText(vfs.Default, directory, apimodel.ErasedText)
-			paths = append(paths, found...)
-			if err != nil {
-				lastErr = err
+			for _, text := range texts {
+				found, err := filesearch.FindText(vfs.Default, directory, text)
+				paths, lastErr = append(paths, found...), cmp.Or(err, lastErr)
 			}
 		}
 	}

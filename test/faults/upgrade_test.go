@@ -63,5 +63,10 @@ func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"hold_cluster_version": "false"}})
 	c.waitUntil(recoveryTimeout, func() error { return c.checkClusterVersion(newestVersion) })
 	time.Sleep(5 * time.Second)
+	for _, operation := range []string{"create", "rotate"} {
+		c.runAdminCommand("master-key", operation)
+		c.waitForMasterKey()
+		time.Sleep(5 * time.Second)
+	}
 	c.verifyRecovery(running)
 }

@@ -153,8 +153,11 @@ func TestOnlyGatewaysAndControlNodesReceiveSecrets(t *testing.T) {
 			f.requireNoError(err)
 			fromPeer, err := getCachedMapMethod.Call(f.ctx, f.Node(nodeIndex).Transport, f.Config.Nodes[0].ID(), rpc.LaneMetadata, &controlpb.MapRequest{})
 			f.requireNoError(err)
-			for _, secret := range []string{f.RootKey.SecretKey, laterKey.Secret} {
-				if bytes.Contains(fromLeader, []byte(secret)) != expected || bytes.Contains(fromPeer.MapUpdate, []byte(secret)) != expected {
+			m := f.Node(0).Control.Map()
+			for _, secret := range [][]byte{
+				m.AccessKeys[f.RootKey.AccessKey].WrappedSecret, m.AccessKeys[laterKey.ID].WrappedSecret, m.MasterKey.WrappingKey, m.KeyRing.Keys[0].WrappedKey,
+			} {
+				if bytes.Contains(fromLeader, secret) != expected || bytes.Contains(fromPeer.MapUpdate, secret) != expected {
 					f.t.Errorf("node %d received a secret: %v, expected %v", nodeIndex, !expected, expected)
 				}
 			}

@@ -30,7 +30,8 @@ const (
 	keptKey    = "photos/kept"
 )
 
-// putErasedAndKeptObjects writes erasedText as a key, as metadata and as content, into an extent that stays almost full.
+// putErasedAndKeptObjects writes erasedText as a key and as a content type, into an extent that stays almost full.
+// It returns once the drives have that text and the object's wrapped key.
 func (f *fixture) putErasedAndKeptObjects() (keptContent []byte) {
 	keptContent = generateBytes(1, 200_000)
 	f.WaitUntil(func() error {
@@ -41,13 +42,25 @@ func (f *fixture) putErasedAndKeptObjects() (keptContent []byte) {
 		if f.getFirstLocator(keptKey).ExtentId != f.getFirstLocator(erasedKey).ExtentId {
 			return fmt.Errorf("keys %q and %q are in different extents", keptKey, erasedKey)
 		}
+		f.erasedWrappedKeys, err = clustersearch.ListWrappedKeys(f.t.Context(), f.Node(0).Index, f.BucketID, erasedKey)
+		requireError(f.t, err, nil)
+		if len(f.findText(erasedText)) == 0 || len(f.findText(f.erasedWrappedKeys[0])) == 0 {
+			return fmt.Errorf("no file has the name, or none has the wrapped key, of key %q", erasedKey)
+		}
 		return nil
 	})
 	return keptContent
 }
 
-func (f *fixture) findErasedText() []string {
-	paths, err := clustersearch.FindText(f.Cluster, erasedText)
+func (f *fixture) findErasedText() (paths []string) {
+	for _, text := range append(f.erasedWrappedKeys, erasedText) {
+		paths = append(paths, f.findText(text)...)
+	}
+	return paths
+}
+
+func (f *fixture) findText(text string) []string {
+	paths, err := clustersearch.FindText(f.Cluster, text)
 	requireError(f.t, err, nil)
 	return paths
 }

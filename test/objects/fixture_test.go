@@ -37,6 +37,8 @@ type fixture struct {
 	hook atomic.Pointer[hook]
 	// isLossLogged is set once a node has logged that data is unrecoverable.
 	isLossLogged atomic.Bool
+	// erasedWrappedKeys are those of the object of putErasedAndKeptObjects.
+	erasedWrappedKeys []string
 }
 
 // Write receives the nodes' log records.

@@ -13,8 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/filesearch"
+	"github.com/tristore/tristore/test/filesearch/clustersearch"
 )
 
 // findTextOnDrives searches every data drive and index directory, and decompresses the index's tables.
@@ -40,17 +42,25 @@ func (c client) eraseDeletedObjects() {
 	}
 }
 
-func TestEraseCommandRemovesBytesKeysAndMetadataFromAllDrives(t *testing.T) {
+func TestEraseCommandRemovesNamesAndWrappedKeysFromAllDrives(t *testing.T) {
 	t.Parallel()
 	settings := getCollectionSettings()
 	delete(settings, "compaction_garbage_percent")
 	c := newBucket(t, startProcesses(t, devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2, Settings: settings})).pinToOneGateway()
-	erasedContent, erasedMarker := generateMarkedText(500)
+	erasedContent, erasedMarker := generateText(22, 500), rand.Text()
 	keptKey := rand.Text()
 	keptContent := generateText(21, 300_000)
 	c.put(keptKey, keptContent)
 	c.put("deleted/"+erasedMarker, erasedContent, "x-amz-meta-owner", erasedMarker)
-	c.put("overwritten", erasedContent, "x-amz-meta-owner", erasedMarker)
+	c.put("deleted/overwritten", erasedContent, "content-type", erasedMarker)
+	file, err := config.Load(c.cluster.ConfigPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wrappedKeys, err := clustersearch.FetchWrappedKeys(t.Context(), file, c.bucket, "deleted/")
+	if err != nil {
+		t.Fatal(err)
+	}
 
 	// The first erasure moves the live rows into tables, so that the second must compact them.
 	c.eraseDeletedObjects()
@@ -61,12 +71,20 @@ func TestEraseCommandRemovesBytesKeysAndMetadataFromAllDrives(t *testing.T) {
 		}
 	}
 
+	for _, wrappedKey := range wrappedKeys {
+		if len(c.findTextOnDrives(wrappedKey)) == 0 {
+			t.Fatalf("no file has the wrapped key %x of a live object", wrappedKey)
+		}
+	}
+
 	c.send("DELETE", "deleted/"+erasedMarker, "", nil).expectStatus(204)
-	c.put("overwritten", "replacement")
+	c.put("deleted/overwritten", "replacement")
 	c.eraseDeletedObjects()
-	if paths := c.findTextOnDrives(erasedMarker); len(paths) > 0 {
-		t.Errorf("the deleted and overwritten objects remain in %v", paths)
+	for _, text := range append(wrappedKeys, erasedMarker) {
+		if paths := c.findTextOnDrives(text); len(paths) > 0 {
+			t.Errorf("the text %q of the deleted and overwritten objects remains in %v", text, paths)
+		}
 	}
 	c.expectContent(keptKey, keptContent)
-	c.expectContent("overwritten", "replacement")
+	c.expectContent("deleted/overwritten", "replacement")
 }

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
 
@@ -35,10 +37,34 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	}
 }
 
-// generateMarkedText returns text that repeats a unique marker, which data shards hold verbatim.
-func generateMarkedText(size int) (text, marker string) {
-	marker = rand.Text()
-	return strings.Repeat(marker, size/len(marker)+1)[:size], marker
+// recordMarker recognizes a record by its entry in a record table, because its bytes are encrypted.
+type recordMarker struct {
+	// key may be empty if no other record of the cluster has storedLength.
+	key          string
+	storedLength int64
+}
+
+// generateMarkedRecord returns the content of one record. No other test may use size.
+func generateMarkedRecord(size int) (string, recordMarker) {
+	return strings.Repeat("m", size), recordMarker{storedLength: encryption.ComputeStoredSize(int64(size))}
+}
+
+// isIn follows docs/formats/stripe.md. The upper bytes of every bucket ID of these tests are zero.
+func (m recordMarker) isIn(shard []byte) bool {
+	const lengthOffset, keyOffset = 20, 30
+	length := binary.LittleEndian.AppendUint32(nil, uint32(m.storedLength))
+	for len(shard) > keyOffset {
+		position := bytes.Index(shard[lengthOffset:], length)
+		if position < 0 {
+			break
+		}
+		entry := shard[position:]
+		if len(entry) >= keyOffset && binary.LittleEndian.Uint64(entry) < 1<<16 && bytes.HasPrefix(entry[keyOffset:], []byte(m.key)) {
+			return true
+		}
+		shard = entry[1:]
+	}
+	return false
 }
 
 func (c client) listDriveFiles() []driveFile {
@@ -51,23 +77,37 @@ func (c client) listDriveFiles() []driveFile {
 }
 
 // containsMarker returns false for a file that was deleted.
-func (f driveFile) containsMarker(marker string) bool {
+func (f driveFile) containsMarker(marker recordMarker) bool {
 	content, _ := f.read()
-	return bytes.Contains(content, []byte(marker))
+	return marker.isIn(content)
 }
 
 // findShardFiles returns the files of all drives that contain marker.
-func (c client) findShardFiles(marker string) []driveFile {
+func (c client) findShardFiles(marker recordMarker) []driveFile {
 	return slices.DeleteFunc(c.listDriveFiles(), func(file driveFile) bool { return !file.containsMarker(marker) })
 }
 
-func (c client) waitUntilStored(marker string) {
-	c.t.Helper()
-	waitUntil(c.t, "a drive has the marker", func() bool { return len(c.findShardFiles(marker)) > 0 })
+func (f driveFile) sharesExtent(other driveFile) bool {
+	parseExtentName := func(path string) string { return strings.Split(filepath.Base(path), ".")[0] }
+	return parseExtentName(f.path) == parseExtentName(other.path)
 }
 
-func (c client) waitUntilReclaimed(marker string) {
+// waitUntilStored returns the files that contain marker.
+func (c client) waitUntilStored(marker recordMarker) (files []driveFile) {
 	c.t.Helper()
+	waitUntil(c.t, "a drive has the marker", func() bool {
+		files = c.findShardFiles(marker)
+		return len(files) > 0
+	})
+	return files
+}
+
+// waitUntilReclaimed also waits for the other files of the extents of storedFiles, which have the record's bytes but not its marker.
+func (c client) waitUntilReclaimed(marker recordMarker, storedFiles []driveFile) {
+	c.t.Helper()
+	waitUntil(c.t, "no drive has a shard of the record's extents", func() bool {
+		return !slices.ContainsFunc(c.listDriveFiles(), func(file driveFile) bool { return slices.ContainsFunc(storedFiles, file.sharesExtent) })
+	})
 	var files []driveFile
 	waitUntil(c.t, "no drive has the marker", func() bool {
 		// A full scan is slow, so it runs only when the files of the previous one no longer have the marker.
@@ -81,31 +121,31 @@ func (c client) waitUntilReclaimed(marker string) {
 
 func TestCase18InterruptedOverwriteIsInvisibleAndReclaimed(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
-		c.put("key", "previous")
-		partial, marker := generateMarkedText(2_500_000)
-		request := c.sign(c.newRequest("PUT", "key", "", nil), sigv4.UnsignedPayload)
+		key := rand.Text()
+		c.put(key, "previous")
+		partial, marker := generateText(18, 2_500_000), recordMarker{key, 1 << 20}
+		request := c.sign(c.newRequest("PUT", key, "", nil), sigv4.UnsignedPayload)
 		conn := c.dial(request)
 		conn.writeHead(request, int64(len(partial))+1)
 		conn.writeText(partial)
-		c.waitUntilStored(marker)
-		c.expectContent("key", "previous")
+		storedFiles := c.waitUntilStored(marker)
+		c.expectContent(key, "previous")
 		conn.closeWrite()
 		conn.readResponse().expectError(400, "IncompleteBody")
-		c.expectContent("key", "previous")
-		c.waitUntilReclaimed(marker)
-		c.expectContent("key", "previous")
+		c.expectContent(key, "previous")
+		c.waitUntilReclaimed(marker, storedFiles)
+		c.expectContent(key, "previous")
 	})
 }
 
 // destroyExtent overwrites all shard files of the extents that hold marker. A stripe that timed out was written to two.
-func (c client) destroyExtent(marker string) {
+func (c client) destroyExtent(marker recordMarker) {
 	markedFiles := c.findShardFiles(marker)
 	if len(markedFiles) == 0 {
 		c.t.Fatal("no drive has the marker")
 	}
-	parseExtentName := func(file driveFile) string { return strings.Split(filepath.Base(file.path), ".")[0] }
 	for _, file := range c.listDriveFiles() {
-		if !slices.ContainsFunc(markedFiles, func(marked driveFile) bool { return parseExtentName(marked) == parseExtentName(file) }) {
+		if !slices.ContainsFunc(markedFiles, file.sharesExtent) {
 			continue
 		}
 		if err := file.overwrite(make([]byte, 4096)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -117,7 +157,7 @@ func (c client) destroyExtent(marker string) {
 func TestCase19StorageFailureNeverLooksComplete(t *testing.T) {
 	runWithOwnCluster(t, func(t *testing.T, c client) {
 		intact := generateText(19, minPartSize)
-		lost, marker := generateMarkedText(500_000)
+		lost, marker := generateMarkedRecord(500_019)
 		u := c.createUpload("key")
 		// The parts pass through different gateways, and so are in different extents.
 		u.complete(u.putPart(1, intact) + u.putPart(2, lost)).expectStatus(200)
@@ -138,17 +178,17 @@ func TestCase20RepeatedCompletionReturnsSameObject(t *testing.T) {
 		c = c.pinToOneGateway()
 		content := generateText(20, minPartSize)
 		u := c.createUpload("key")
-		unlisted, marker := generateMarkedText(1_000_000)
+		unlisted, marker := generateMarkedRecord(1_000_020)
 		parts := u.putPart(1, content) + u.putPart(2, "last")
 		u.putPart(3, unlisted)
-		c.waitUntilStored(marker)
+		storedFiles := c.waitUntilStored(marker)
 		u.gatewayStep = 1
 		responses := runConcurrently(6, func(int) response { return u.complete(parts) })
 		etag := c.get("key").expectStatus(200).header.Get("ETag")
 		for _, response := range append(responses, u.complete(parts)) {
 			expectEqual(t, []string{response.decodeETag()}, etag)
 		}
-		c.waitUntilReclaimed(marker)
+		c.waitUntilReclaimed(marker, storedFiles)
 		c.expectContent("key", content+"last")
 	})
 }
@@ -157,11 +197,11 @@ func TestCase28CopiesSurviveCollection(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
 		c = c.pinToOneGateway()
 		content := generateText(28, 300_000)
-		garbage, marker := generateMarkedText(1_000_000)
+		garbage, marker := generateMarkedRecord(1_000_028)
 		etag := c.put("self", content, "x-amz-meta-mtime", "1")
 		c.put("source", content)
 		c.put("garbage", garbage)
-		c.waitUntilStored(marker)
+		storedFiles := c.waitUntilStored(marker)
 		copyObject := func(source, target string, headers ...string) response {
 			return c.send("PUT", target, "", nil, append(headers, "x-amz-copy-source", c.bucket+"/"+source)...)
 		}
@@ -169,7 +209,7 @@ func TestCase28CopiesSurviveCollection(t *testing.T) {
 		copyObject("self", "self", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mtime", "2").expectStatus(200)
 		copyObject("source", "copy").expectStatus(200)
 		c.send("POST", "", "delete", []byte(formatDeleteRequest("source", "garbage"))).expectStatus(200)
-		c.waitUntilReclaimed(marker)
+		c.waitUntilReclaimed(marker, storedFiles)
 		c.get("self").expectBody(content).expectHeader("ETag", etag).expectHeader("x-amz-meta-mtime", "2")
 		c.get("copy").expectBody(content).expectHeader("ETag", etag)
 	})

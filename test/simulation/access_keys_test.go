@@ -71,6 +71,13 @@ func (s *simulation) rotateRootKey(*rand.Rand) {
 	}
 }
 
+// rotateMasterKey replaces master-key.json on all nodes.
+func (s *simulation) rotateMasterKey(*rand.Rand) {
+	s.rotatedKeys.mutex.Lock()
+	defer s.rotatedKeys.mutex.Unlock()
+	logEvent(s.t, "command master-key rotate: key %v", s.cluster.RotateMasterKey().ID())
+}
+
 // checkRotatedKeys requires that every gateway accepts the keys that were created, and refuses those that were revoked.
 func (s *simulation) checkRotatedKeys() error {
 	var requests errgroup.Group

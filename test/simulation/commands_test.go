@@ -19,7 +19,7 @@ import (
 // runCommands starts operator commands at random moments until ctx ends, and waits for them. They overlap each other,
 // the faults and the writes. None is needed, so none may lose a write.
 func (s *simulation) runCommands(ctx context.Context, random *rand.Rand, meanInterval time.Duration) {
-	commands := []func(*rand.Rand){s.undeleteRandomPeriod, s.rotateAccessKey, s.rotateRootKey}
+	commands := []func(*rand.Rand){s.undeleteRandomPeriod, s.rotateAccessKey, s.rotateRootKey, s.rotateMasterKey}
 	// The runbooks forbid a recovery while the index drives are only unmounted, and an attestation beside restored ones.
 	if !s.plan.unmountsAllIndexDisks {
 		commands = append(commands, s.recoverIntactCluster)

@@ -33,7 +33,7 @@ func (s *simulation) destroyAndRecoverAllMetadata(random *rand.Rand) {
 	defer stopLoad()
 	for range 1 + random.IntN(2) {
 		time.Sleep(drawDuration(random, time.Second, 3*time.Second))
-		choose(random, s.restartNodes, s.restartNodes, s.splitAndMoveRange, s.rotateAccessKey, s.rotateRootKey)(random)
+		choose(random, s.restartNodes, s.restartNodes, s.splitAndMoveRange, s.rotateAccessKey, s.rotateRootKey, s.rotateMasterKey)(random)
 	}
 	time.Sleep(drawDuration(random, 0, 4*time.Second))
 	// A recovery needs the previous root-key.json until control has a checkpoint under the new one.

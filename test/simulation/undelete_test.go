@@ -38,8 +38,22 @@ func runUndeleteAndErasure(t *testing.T, seed uint64) {
 		s.waitUntil("the versions are restored", func() error { return errors.Join(s.undeleteVersions(since), versions.CheckRestored()) })
 	})
 
-	if len(s.findErasedText()) == 0 {
-		t.Fatal("FAILURE: no file has the restored versions")
+	var erasedTexts []string
+	s.waitUntil("the wrapped keys are read", func() (err error) {
+		running := s.cluster.Node(0)
+		if running == nil {
+			s.injector.runEvents(nil, time.Second)
+			return errors.New("node 0 is stopped")
+		}
+		bucketID := running.Control.Map().FindBucket(apimodel.DeletedBucket).GetId()
+		erasedTexts, err = clustersearch.ListWrappedKeys(t.Context(), running.Index, bucketID, apimodel.DeletedPrefix)
+		return err
+	})
+	erasedTexts = append(erasedTexts, apimodel.ErasedText)
+	for _, text := range erasedTexts {
+		if len(s.findText(text)) == 0 {
+			t.Fatalf("FAILURE: no file has the text %q of the restored versions", text)
+		}
 	}
 	s.runWithFaults(random, func() {
 		s.waitUntil("the versions are deleted", versions.Delete)
@@ -53,8 +67,10 @@ func runUndeleteAndErasure(t *testing.T, seed uint64) {
 		}
 		return nil
 	})
-	if paths := s.findErasedText(); len(paths) > 0 {
-		t.Fatalf("FAILURE: the erased versions remain in %v", paths)
+	for _, text := range erasedTexts {
+		if paths := s.findText(text); len(paths) > 0 {
+			t.Fatalf("FAILURE: the text %q of the erased versions remains in %v", text, paths)
+		}
 	}
 	s.verify(history.Options{RequireReadBack: true})
 }
@@ -87,8 +103,8 @@ func (s *simulation) undeleteVersions(since time.Time) error {
 	return err
 }
 
-func (s *simulation) findErasedText() []string {
-	paths, err := clustersearch.FindText(s.cluster, apimodel.ErasedText)
+func (s *simulation) findText(text string) []string {
+	paths, err := clustersearch.FindText(s.cluster, text)
 	requireNoError(s.t, err)
 	return paths
 }

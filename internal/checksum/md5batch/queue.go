@@ -18,6 +18,9 @@ import (
 // maxPassesPerRound is the number of a worker's passes within which every started digest gets a lane.
 const maxPassesPerRound = 4
 
+// maxDeferredBytes bounds the memory that waits for a full pass. Beyond it, Add starts its digest.
+const maxDeferredBytes = 16 << 20
+
 // Queue schedules the jobs of many digests. It is safe for concurrent use.
 //
 // A digest with jobs is deferred until its owner starts it, and then stays started until it has no job. Worker
@@ -34,6 +37,7 @@ type Queue struct {
 	started, deferred list.List // Of *Digest, without those in a pass.
 	startedCount      int       // Including those in a pass.
 	workerCount       int
+	pendingBytes      int // Of all jobs.
 }
 
 // Digest is the MD5 digest of one input. It is safe for concurrent use.
@@ -83,14 +87,21 @@ func (d *Digest) Add(data *buffer.Buffer) *Job {
 	if len(d.jobs) == 1 {
 		d.element = d.queue.deferred.PushBack(d)
 	}
+	if d.queue.pendingBytes += len(data.Bytes); d.queue.pendingBytes > maxDeferredBytes {
+		d.startLocked()
+	}
 	return job
 }
 
 // Start begins to hash the jobs that were added, and returns at once.
 func (d *Digest) Start() {
+	d.queue.mutex.Lock()
+	defer d.queue.mutex.Unlock()
+	d.startLocked()
+}
+
+func (d *Digest) startLocked() {
 	q := d.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if d.isStarted || len(d.jobs) == 0 {
 		return
 	}
@@ -151,6 +162,7 @@ func (q *Queue) takeJobsLocked(jobs []*Job, source *list.List) []*Job {
 func (q *Queue) returnJobLocked(job *Job) {
 	d := job.digest
 	if len(job.remaining) == 0 {
+		q.pendingBytes -= len(job.data.Bytes)
 		job.data.Release()
 		job.data = nil
 		job.remaining = nil

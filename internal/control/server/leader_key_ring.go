@@ -27,7 +27,7 @@ type KeyArchive interface {
 	// ArchiveKeyRing returns nil once ring satisfies the durability rule.
 	ArchiveKeyRing(ctx context.Context, ring *clusterpb.KeyRing) error
 	// ListArchivedKeys returns the keys of all rings, of any history of control.
-	ListArchivedKeys(ctx context.Context) ([]*clusterpb.ClusterKey, error)
+	ListArchivedKeys(ctx context.Context, clusterMap *cluster.Map) ([]*clusterpb.ClusterKey, error)
 }
 
 // keyRingPlanner is the state of runKeyRing.
@@ -105,7 +105,7 @@ func (l *keyRingPlanner) planMerge(ctx context.Context, m *cluster.Map) (*cluste
 	if newestID == l.mergedID || hasKey(newestID) || !m.Supports(release.Encryption) {
 		return nil, nil
 	}
-	archived, err := l.config.KeyArchive.ListArchivedKeys(ctx)
+	archived, err := l.config.KeyArchive.ListArchivedKeys(ctx, m)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/tristore/tristore/internal/flow"
 )
 
-// writeKeyTimeout bounds the wait of a write for the node's first map, or for the cluster's first key.
-const writeKeyTimeout = 10 * time.Second
+// mapTimeout bounds the wait of a request for a map with its key.
+const mapTimeout = 10 * time.Second
 
 // Cache unwraps the keys of the map for a gateway, each once. It is safe for concurrent use.
 type Cache struct {
@@ -29,7 +29,7 @@ func (c *Cache) WaitForWriteKey(ctx context.Context) (*encryption.ClusterKey, er
 	if key, isDecided, err := c.findWriteKey(); isDecided {
 		return key, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeKeyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
 	for {
 		mapChanged := c.Source.MapChanged()
@@ -62,6 +62,8 @@ func (c *Cache) OpenEnvelope(ctx context.Context, envelope []byte) (dataKey *enc
 	}
 	wrapped := findKey(c.Source.Map().KeyRing, id)
 	if wrapped == nil { // Its writer may have had a newer map.
+		ctx, cancel := context.WithTimeout(ctx, mapTimeout)
+		defer cancel()
 		clusterMap, err := c.Source.RefreshMap(ctx)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%w: find cluster key %v: %w", flow.ErrControlUnavailable, id, err)

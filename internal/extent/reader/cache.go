@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxCachedRecordSize = 1 << 20
+	maxCachedRecordSize = 1<<20 + 16<<10 // An encrypted object of 1 MiB fits.
 	cacheEntryOverhead  = 256
 	// missHistoryLength is about the number of photos that the default cache holds.
 	missHistoryLength = 512

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -32,6 +33,20 @@ func (k Mutation_Kind) HasIdentity() bool { return k < Mutation_RAISE_EPOCH_FLOO
 // Version identifies the object's bytes and metadata. Only a relocation changes a row and keeps it.
 func (o *Object) Version() *ObjectVersion {
 	return &ObjectVersion{VersionId: o.VersionId, MetadataVersionId: o.MetadataVersionId}
+}
+
+// ListStreams returns the parts of a multipart object, and otherwise one part with all bytes. The records hold the
+// concatenation of these streams, each of which is encrypted under its own key, or is in clear text.
+func (o *Object) ListStreams() []*ObjectPart {
+	if len(o.Parts) > 0 {
+		return o.Parts
+	}
+	return []*ObjectPart{{Size: o.Size, Envelope: o.Envelope}}
+}
+
+// IsEncrypted reports whether the headers and all bytes are encrypted.
+func (o *Object) IsEncrypted() bool {
+	return len(o.Envelope) > 0 && !slices.ContainsFunc(o.Parts, func(part *ObjectPart) bool { return len(part.Envelope) == 0 })
 }
 
 // EncodeRow returns the stored form of message.

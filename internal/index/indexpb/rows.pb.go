@@ -68,7 +68,7 @@ func (x BucketMarker_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BucketMarker_State.Descriptor instead.
 func (BucketMarker_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Object is the row of a key. Fields 1 to 6 are its summary: a listing copies them as a prefix of
@@ -103,8 +103,11 @@ type Object struct {
 	HasAmbiguousTime  bool        `protobuf:"varint,33,opt,name=has_ambiguous_time,json=hasAmbiguousTime,proto3" json:"has_ambiguous_time,omitempty"`    // The version is restored, and another of its key may have been read with its second.
 	NoncurrentSinceMs int64       `protobuf:"varint,34,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // When the version was superseded. Zero for a current version and for a delete marker.
 	Lock              *ObjectLock `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                                       // The range sets it. Needs release.ObjectLock.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The data key and a HeaderList, which replaces headers, under a cluster key. The bytes of a multipart object use the
+	// keys of its parts. Like every envelope, it needs release.Encryption, and is empty without encryption.
+	Envelope      []byte `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -305,6 +308,13 @@ func (x *Object) GetLock() *ObjectLock {
 	return nil
 }
 
+func (x *Object) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // ObjectLock prevents the deletion of a version.
 type ObjectLock struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
@@ -471,19 +481,65 @@ func (x *Header) GetValue() string {
 	return ""
 }
 
+// HeaderList is the attachment of an envelope.
+type HeaderList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Headers       []*Header              `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeaderList) Reset() {
+	*x = HeaderList{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderList) ProtoMessage() {}
+
+func (x *HeaderList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderList.ProtoReflect.Descriptor instead.
+func (*HeaderList) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeaderList) GetHeaders() []*Header {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // ObjectPart is a part boundary of a completed multipart object.
 type ObjectPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Envelope      []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // That of the Part.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectPart) Reset() {
 	*x = ObjectPart{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +551,7 @@ func (x *ObjectPart) String() string {
 func (*ObjectPart) ProtoMessage() {}
 
 func (x *ObjectPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +564,7 @@ func (x *ObjectPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectPart.ProtoReflect.Descriptor instead.
 func (*ObjectPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ObjectPart) GetNumber() uint32 {
@@ -532,6 +588,13 @@ func (x *ObjectPart) GetChecksum() []byte {
 	return nil
 }
 
+func (x *ObjectPart) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // Upload is the row of an incomplete multipart upload. The uploads of a key sort by upload_id.
 type Upload struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -542,14 +605,15 @@ type Upload struct {
 	ChecksumAlgorithm uint32                 `protobuf:"varint,5,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumType      uint32                 `protobuf:"varint,6,opt,name=checksum_type,json=checksumType,proto3" json:"checksum_type,omitempty"`
 	Tags              []*clusterpb.Tag       `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
-	Lock              *ObjectLock            `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"` // What the completion requests. Needs release.ObjectLock.
+	Lock              *ObjectLock            `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`         // What the completion requests. Needs release.ObjectLock.
+	Envelope          []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // That of the completed Object.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +625,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +638,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -633,6 +697,13 @@ func (x *Upload) GetLock() *ObjectLock {
 	return nil
 }
 
+func (x *Upload) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // Part is the row of one part of an incomplete upload.
 type Part struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -644,13 +715,14 @@ type Part struct {
 	ModifiedMs        int64                  `protobuf:"varint,6,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	Locators          []*clusterpb.Locator   `protobuf:"bytes,7,rep,name=locators,proto3" json:"locators,omitempty"`
 	ChecksumAlgorithm uint32                 `protobuf:"varint,8,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
+	Envelope          []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // The data key, under a cluster key.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +734,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +747,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -734,6 +806,13 @@ func (x *Part) GetChecksumAlgorithm() uint32 {
 	return 0
 }
 
+func (x *Part) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // BucketMarker is one range's view of a bucket's deletion.
 type BucketMarker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +824,7 @@ type BucketMarker struct {
 
 func (x *BucketMarker) Reset() {
 	*x = BucketMarker{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +836,7 @@ func (x *BucketMarker) String() string {
 func (*BucketMarker) ProtoMessage() {}
 
 func (x *BucketMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +849,7 @@ func (x *BucketMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketMarker.ProtoReflect.Descriptor instead.
 func (*BucketMarker) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BucketMarker) GetState() BucketMarker_State {
@@ -802,7 +881,7 @@ type WriterResults struct {
 
 func (x *WriterResults) Reset() {
 	*x = WriterResults{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +893,7 @@ func (x *WriterResults) String() string {
 func (*WriterResults) ProtoMessage() {}
 
 func (x *WriterResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +906,7 @@ func (x *WriterResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterResults.ProtoReflect.Descriptor instead.
 func (*WriterResults) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriterResults) GetWriterId() uint64 {
@@ -883,7 +962,7 @@ type RaisedTime struct {
 
 func (x *RaisedTime) Reset() {
 	*x = RaisedTime{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +974,7 @@ func (x *RaisedTime) String() string {
 func (*RaisedTime) ProtoMessage() {}
 
 func (x *RaisedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +987,7 @@ func (x *RaisedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaisedTime.ProtoReflect.Descriptor instead.
 func (*RaisedTime) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaisedTime) GetSequence() uint64 {
@@ -936,7 +1015,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1027,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1040,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResultRecord) GetCheckpointNumber() uint64 {
@@ -988,7 +1067,7 @@ type EpochFloor struct {
 
 func (x *EpochFloor) Reset() {
 	*x = EpochFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1079,7 @@ func (x *EpochFloor) String() string {
 func (*EpochFloor) ProtoMessage() {}
 
 func (x *EpochFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1092,7 @@ func (x *EpochFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochFloor.ProtoReflect.Descriptor instead.
 func (*EpochFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochFloor) GetEpoch() uint64 {
@@ -1038,7 +1117,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1129,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1142,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimeFloor) GetTimeMs() int64 {
@@ -1107,7 +1186,7 @@ type BucketConfiguration struct {
 
 func (x *BucketConfiguration) Reset() {
 	*x = BucketConfiguration{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1198,7 @@ func (x *BucketConfiguration) String() string {
 func (*BucketConfiguration) ProtoMessage() {}
 
 func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1211,7 @@ func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
 func (*BucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketConfiguration) GetVersion() uint64 {
@@ -1173,7 +1252,7 @@ type VersionNumber struct {
 
 func (x *VersionNumber) Reset() {
 	*x = VersionNumber{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1264,7 @@ func (x *VersionNumber) String() string {
 func (*VersionNumber) ProtoMessage() {}
 
 func (x *VersionNumber) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1277,7 @@ func (x *VersionNumber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionNumber.ProtoReflect.Descriptor instead.
 func (*VersionNumber) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VersionNumber) GetNumber() uint64 {
@@ -1212,7 +1291,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xb9\a\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xd5\a\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -1242,7 +1321,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"restoredMs\x12,\n" +
 	"\x12has_ambiguous_time\x18! \x01(\bR\x10hasAmbiguousTime\x12.\n" +
 	"\x13noncurrent_since_ms\x18\" \x01(\x03R\x11noncurrentSinceMs\x12.\n" +
-	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\"\xb5\x01\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\xb5\x01\n" +
 	"\n" +
 	"ObjectLock\x123\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\x04mode\x12?\n" +
@@ -1256,12 +1336,16 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\">\n" +
+	"\n" +
+	"HeaderList\x120\n" +
+	"\aheaders\x18\x01 \x03(\v2\x16.tristore.index.HeaderR\aheaders\"p\n" +
 	"\n" +
 	"ObjectPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\xcc\x02\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\xe8\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12!\n" +
 	"\finitiated_ms\x18\x02 \x01(\x03R\vinitiatedMs\x12!\n" +
@@ -1270,7 +1354,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x12checksum_algorithm\x18\x05 \x01(\rR\x11checksumAlgorithm\x12#\n" +
 	"\rchecksum_type\x18\x06 \x01(\rR\fchecksumType\x12)\n" +
 	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12.\n" +
-	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\"\x88\x02\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\xa4\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -1281,7 +1366,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\vmodified_ms\x18\x06 \x01(\x03R\n" +
 	"modifiedMs\x125\n" +
 	"\blocators\x18\a \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x12-\n" +
-	"\x12checksum_algorithm\x18\b \x01(\rR\x11checksumAlgorithm\"\x8f\x01\n" +
+	"\x12checksum_algorithm\x18\b \x01(\rR\x11checksumAlgorithm\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\x8f\x01\n" +
 	"\fBucketMarker\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".tristore.index.BucketMarker.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\"+\n" +
@@ -1336,52 +1422,54 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(BucketMarker_State)(0),                   // 0: tristore.index.BucketMarker.State
 	(*Object)(nil),                            // 1: tristore.index.Object
 	(*ObjectLock)(nil),                        // 2: tristore.index.ObjectLock
 	(*ClockReading)(nil),                      // 3: tristore.index.ClockReading
 	(*Header)(nil),                            // 4: tristore.index.Header
-	(*ObjectPart)(nil),                        // 5: tristore.index.ObjectPart
-	(*Upload)(nil),                            // 6: tristore.index.Upload
-	(*Part)(nil),                              // 7: tristore.index.Part
-	(*BucketMarker)(nil),                      // 8: tristore.index.BucketMarker
-	(*WriterResults)(nil),                     // 9: tristore.index.WriterResults
-	(*RaisedTime)(nil),                        // 10: tristore.index.RaisedTime
-	(*ResultRecord)(nil),                      // 11: tristore.index.ResultRecord
-	(*EpochFloor)(nil),                        // 12: tristore.index.EpochFloor
-	(*TimeFloor)(nil),                         // 13: tristore.index.TimeFloor
-	(*BucketConfiguration)(nil),               // 14: tristore.index.BucketConfiguration
-	(*VersionNumber)(nil),                     // 15: tristore.index.VersionNumber
-	(*clusterpb.Locator)(nil),                 // 16: tristore.cluster.Locator
-	(*clusterpb.Tag)(nil),                     // 17: tristore.cluster.Tag
-	(clusterpb.RetentionMode)(0),              // 18: tristore.cluster.RetentionMode
-	(clusterpb.Versioning)(0),                 // 19: tristore.cluster.Versioning
-	(*clusterpb.ObjectLockConfiguration)(nil), // 20: tristore.cluster.ObjectLockConfiguration
+	(*HeaderList)(nil),                        // 5: tristore.index.HeaderList
+	(*ObjectPart)(nil),                        // 6: tristore.index.ObjectPart
+	(*Upload)(nil),                            // 7: tristore.index.Upload
+	(*Part)(nil),                              // 8: tristore.index.Part
+	(*BucketMarker)(nil),                      // 9: tristore.index.BucketMarker
+	(*WriterResults)(nil),                     // 10: tristore.index.WriterResults
+	(*RaisedTime)(nil),                        // 11: tristore.index.RaisedTime
+	(*ResultRecord)(nil),                      // 12: tristore.index.ResultRecord
+	(*EpochFloor)(nil),                        // 13: tristore.index.EpochFloor
+	(*TimeFloor)(nil),                         // 14: tristore.index.TimeFloor
+	(*BucketConfiguration)(nil),               // 15: tristore.index.BucketConfiguration
+	(*VersionNumber)(nil),                     // 16: tristore.index.VersionNumber
+	(*clusterpb.Locator)(nil),                 // 17: tristore.cluster.Locator
+	(*clusterpb.Tag)(nil),                     // 18: tristore.cluster.Tag
+	(clusterpb.RetentionMode)(0),              // 19: tristore.cluster.RetentionMode
+	(clusterpb.Versioning)(0),                 // 20: tristore.cluster.Versioning
+	(*clusterpb.ObjectLockConfiguration)(nil), // 21: tristore.cluster.ObjectLockConfiguration
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
 	4,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	16, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
-	5,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	17, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
+	17, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	6,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
+	18, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
 	2,  // 4: tristore.index.Object.lock:type_name -> tristore.index.ObjectLock
-	18, // 5: tristore.index.ObjectLock.mode:type_name -> tristore.cluster.RetentionMode
+	19, // 5: tristore.index.ObjectLock.mode:type_name -> tristore.cluster.RetentionMode
 	3,  // 6: tristore.index.ObjectLock.retain_until:type_name -> tristore.index.ClockReading
-	4,  // 7: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	17, // 8: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
-	2,  // 9: tristore.index.Upload.lock:type_name -> tristore.index.ObjectLock
-	16, // 10: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
-	0,  // 11: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	10, // 12: tristore.index.WriterResults.raised_times:type_name -> tristore.index.RaisedTime
-	9,  // 13: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
-	19, // 14: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
-	20, // 15: tristore.index.BucketConfiguration.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 7: tristore.index.HeaderList.headers:type_name -> tristore.index.Header
+	4,  // 8: tristore.index.Upload.headers:type_name -> tristore.index.Header
+	18, // 9: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
+	2,  // 10: tristore.index.Upload.lock:type_name -> tristore.index.ObjectLock
+	17, // 11: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	0,  // 12: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
+	11, // 13: tristore.index.WriterResults.raised_times:type_name -> tristore.index.RaisedTime
+	10, // 14: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	20, // 15: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
+	21, // 16: tristore.index.BucketConfiguration.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -1396,7 +1484,7 @@ func file_internal_index_indexpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,7 @@ func (r *Reader) listUploads(read *indexpb.Read, details *indexpb.Details) error
 				return err
 			}
 			// No listing uses these fields, which can have 12 KB.
-			entry.Upload.ContentType, entry.Upload.Headers, entry.Upload.Tags = "", nil, nil
+			entry.Upload.ContentType, entry.Upload.Headers, entry.Upload.Envelope, entry.Upload.Tags = "", nil, nil, nil
 			next = indexkey.PrefixEnd(iterator.Key())
 		}
 		entry.Key = string(indexkey.Name(key))

@@ -151,6 +151,7 @@ func removeUnlistedFields(version *indexpb.Object, read *indexpb.Read) {
 	version.Checksum = nil
 	version.ContentType = ""
 	version.Headers = nil
+	version.Envelope = nil
 	version.UploadId = nil
 	version.Parts = nil
 	if !read.IncludesTags {

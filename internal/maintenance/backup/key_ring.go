@@ -74,8 +74,8 @@ func (s *Service) renewKeyRing(ctx context.Context, host *replication.Host, grou
 }
 
 // ListArchivedKeys is FindClusterKeys on the storage nodes that are up. It fails if those do not suffice.
-func (s *Service) ListArchivedKeys(ctx context.Context) ([]*clusterpb.ClusterKey, error) {
-	clusterMap := s.config.Source.Map()
+// clusterMap is that of the control leader, because the cached map of a restarted node can be empty.
+func (s *Service) ListArchivedKeys(ctx context.Context, clusterMap *cluster.Map) ([]*clusterpb.ClusterKey, error) {
 	var nodeIDs []uint32
 	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetStorage) {
 		nodeIDs = append(nodeIDs, member.Id)
