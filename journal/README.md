@@ -412,4 +412,6 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The storage path with one processor](storage-path.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
+- [The master key and the key ring](master-key.md)
+- [Encryption at rest](encryption.md)
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -1,0 +1,53 @@
+# Encryption at rest
+
+**Decision.** The gateway encrypts each object or part as one stream of 16 KiB AES-GCM chunks under a random data key. The row holds that key
+and the user metadata in one envelope under a cluster key. [The master key](master-key.md) protects the cluster keys.
+
+## Problem
+
+A data drive held photos in clear text, and an index drive held metadata and secret keys. The budget was 3% of the main job's CPU and 80 bytes per row.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What is a chunk relative to? | The object or part | The record. Slow uploads cut records anywhere, and the repacker joins them without a key. |
+| Chunk size | 16 KiB stored, 0.1% of tags | 64 KiB, like the checksums. A stalled client would hold up to 64 KiB that cannot be reclaimed, in place of 16. |
+| Which size is the power of two? | The stored one, so records of 1 and 4 MiB stay whole chunks | The plaintext. Every 16 KiB write to a slow client would then carry a partial chunk. The price: an 8 MiB part has a ninth, tiny record. |
+| Where does the cipher run? | From the buffer of the socket read into the record, in place of the copy that was there. MD5 keeps the read buffers until it has hashed them. | Over the record itself. The MD5 of a photo is computed in lanes after its stripe is sent, and needs the plaintext; hashing first would be scalar. From the record into a second buffer, as in 261b4f9: one more pass over every byte. |
+| What if a read ends within a chunk? | The gateway reads on to the end of that chunk, so records are whole chunks. | Keeping the partial chunk. It costs a copy, and a body of unknown size could end after its last record was closed. |
+| Nonce of the envelope | A 16-byte salt derives a key per envelope. | A random 12-byte nonce under the cluster key, whose limit is 2^32 messages; the design target has 25 billion. |
+| Metadata | In the envelope: 76 bytes per row in all | A ciphertext of its own, whose nonce and tag exceed the 80 bytes |
+
+## Cost
+
+On the tree of commit 261b4f9, with the second buffer: `measure cost -rate 800 -warm-up 4s -window 12s` (2,400 PUT/s, 32 AMD EPYC cores, drives in memory), f01ec36 and 2e13dcd alternately:
+
+| | Clear text | Encrypted |
+| --- | --- | --- |
+| CPU per PUT, all roles, µs | 5,731; 3,465; 3,475; 3,513 | 3,435; 3,625; 3,442; 3,611 |
+| Of that, the gateway | 1,519; 1,303; 1,315; 1,330 | 1,316; 1,428; 1,356; 1,414 |
+| PUT p50 / p99, ms | 105/161; 101/149; 101/153; 101/153 | 101/153 in all four |
+
+The first run was disturbed. Without it, the medians differ by 1.5% in all, and by 70 µs in the gateway. The cipher alone took 64 µs for
+160 KB on a busy 2.8 GHz Xeon. A new cluster is ready about 1 s later, because it archives its first key; retrying sooner did not shorten that.
+
+## Pitfalls
+
+- Letting the last record exceed 1 MiB of plaintext saved a record for an 8 MiB part, but moved its buffer to the memory pool of large records, where a burst was refused.
+- A restarted gateway took its empty map for that of a cluster without keys, and wrote clear text. Only a direct caller of the store could reach that, because S3 requests need the map for their signatures. Repeating the rotation test found it.
+- Four tests found shard files by their content, and one relocated a row to an equal object's bytes, which now have another key.
+
+## Recovery
+
+A recovery finds the repacked copies of lost locators by their checksum seeds, and otherwise by the ETag, which ciphertext never matches. It now decrypts with the row's keys,
+through the decoder of GET. Authentication also rejects a wrong order at its first part, without part checksums: eight parts in reverse order match, which fails in clear text.
+The command needs `master-key.json` only for that search, and fails without it, because the release would delete the copies.
+
+## Limits
+
+The secrets that an upgraded cluster stored in clear text stay in control's files until Pebble compacts them, so the runbook rotates those keys.
+The plaintext that waits for MD5 has no reservation. The hash queue starts each further digest beyond 16 MiB, and a slow client's at once.
+The uploads that a metadata recovery loses can no longer be salvaged from their bytes, because their keys were in the lost rows.
