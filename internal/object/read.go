@@ -78,6 +78,9 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	if offset < 0 || length < 0 || offset+length > object.Size {
 		return fmt.Errorf("read %d bytes at offset %d of an object of %d bytes", length, offset, object.Size)
 	}
+	if err := checkStoredSize(object.row); err != nil {
+		return err
+	}
 	if err := object.prefetch.wait(); err != nil {
 		return translateError(err)
 	}
@@ -111,6 +114,21 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 		}
 		object = current
 	}
+}
+
+// checkStoredSize keeps a row that lacks an envelope from returning ciphertext.
+func checkStoredSize(row *indexpb.Object) error {
+	var actual, expected int64
+	for _, locator := range row.Locators {
+		actual += int64(locator.Length)
+	}
+	for _, stream := range row.ListStreams() {
+		expected += ComputeStoredSize(stream)
+	}
+	if actual != expected {
+		return fmt.Errorf("the records of version %016x have %d bytes, expected %d", row.VersionId, actual, expected)
+	}
+	return nil
 }
 
 // OpenRange is WriteRange as a reader, for copies.

@@ -91,8 +91,8 @@ func TestSlowClientsCostOnlyThemselves(t *testing.T) {
 		transfers.Go(func() {
 			address := object.Address{BucketID: cluster.BucketID, Key: "video"}
 			recordCount, err := transferSlowly(t.Context(), store, address, slowClient{content: content, burstBytes: 1_500_000}, videoSize)
-			if err != nil || recordCount != 4 {
-				t.Errorf("video: %d records and error %v, expected 4 merged records", recordCount, err)
+			if err != nil || recordCount != 5 { // The tags of encryption need the fifth.
+				t.Errorf("video: %d records and error %v, expected 5 merged records", recordCount, err)
 			}
 		})
 		client := cluster.NewS3Client(0)

@@ -244,3 +244,21 @@ func TestGatewayWithAWrongMasterKeyRefusesRequests(t *testing.T) {
 		f.requireKeys(0, keys, nil)
 	})
 }
+
+func TestRowWithAWrongOrMissingEnvelopeGivesNoBytes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := f.putObjects(0, "photo", 2)
+		for _, envelope := range [][]byte{f.readRow(keys[1]).Envelope, nil} {
+			row := f.readRow(keys[0])
+			row.Envelope = envelope
+			key := index.Key{BucketID: f.BucketID, Name: keys[0]}
+			_, err := f.Node(0).Index.ReplaceMetadata(t.Context(), key, f.Node(0).Control.Map().Header.Epoch, row.VersionId, row, index.Conditions{})
+			requireNoError(t, err)
+			if actual := f.sendRequest(1, http.MethodGet, keys[0], ""); actual.status != http.StatusInternalServerError {
+				t.Errorf("with an envelope of %d bytes, GET gave status %d, expected 500", len(envelope), actual.status)
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
@@ -28,7 +29,7 @@ func TestLargeUploadIsCollectedAndAuditedInBoundedMessages(t *testing.T) {
 		}
 		f.waitUntilCollected()
 		f.requireContent(2, key.Name, generateBytes(2, 1000))
-		expectedBytes := uint64(partCount*locatorsPerPart+2) * 1000
+		expectedBytes := uint64(partCount*locatorsPerPart+2) * uint64(encryption.ComputeStoredSize(1000))
 		if report := f.audit(); report.KeyCount != 2 || report.DanglingCount != 0 || report.ReferencedBytes != expectedBytes {
 			t.Errorf("the report is %+v, expected 2 keys with %d bytes", report, expectedBytes)
 		}

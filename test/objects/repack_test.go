@@ -93,10 +93,11 @@ func TestRepackingMergesConsecutiveRecords(t *testing.T) {
 		storedID := keys[0].Uploads[0].UploadId
 		_, partRows, err := client.GetUpload(t.Context(), key, storedID, 0, len(parts))
 		requireError(t, err, nil)
+		completed := &indexpb.Object{Size: uint64(len(data)), Etag: make([]byte, 16)}
 		for i, row := range partRows {
+			completed.Parts = append(completed.Parts, &indexpb.ObjectPart{Number: row.Number, Size: row.Size, Envelope: row.Envelope})
 			parts[i] = &indexpb.PartVersion{Number: row.Number, VersionId: row.VersionId}
 		}
-		completed := &indexpb.Object{Size: uint64(len(data)), Etag: make([]byte, 16)}
 		_, err = client.CompleteUpload(t.Context(), key, f.Node(0).Control.Map().Header.Epoch, storedID, completed, parts, index.Conditions{})
 		requireError(t, err, nil)
 		f.WaitUntil(func() error {

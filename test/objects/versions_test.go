@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
@@ -29,8 +30,9 @@ func TestNoncurrentVersionsSurviveRepackingAndAreCollectedAfterDeletion(t *testi
 		f.deleteObject("photo")
 		f.waitUntilDeleted(inputID)
 		f.requireAbsent("photo")
-		if report := f.audit(); report.DanglingCount != 0 || report.ReferencedBytes != versionCount*size {
-			t.Errorf("the audit reports %+v, expected %d referenced bytes", report, versionCount*size)
+		expectedBytes := versionCount * uint64(encryption.ComputeStoredSize(size))
+		if report := f.audit(); report.DanglingCount != 0 || report.ReferencedBytes != expectedBytes {
+			t.Errorf("the audit reports %+v, expected %d referenced bytes", report, expectedBytes)
 		}
 		// These readers resolved their versions before the repacking, while each was current.
 		for seed, version := range versions {

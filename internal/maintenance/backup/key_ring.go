@@ -48,6 +48,7 @@ func (s *Service) serveKeyRingRequest(ctx context.Context) {
 	select {
 	case request := <-s.keyRingRequests:
 		s.manifestWriter.MayUseReserve = true
+		s.setOldestDataTime(s.config.Clock.Now().UnixMilli(), s.manifestWriter.Writer)
 		request.result <- s.storeKeyRing(ctx, request.ring)
 	default:
 	}
