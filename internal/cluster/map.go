@@ -21,7 +21,7 @@ type Map struct {
 	AccessKeys map[string]*clusterpb.AccessKey
 	// MasterKey is nil until one is active.
 	MasterKey *clusterpb.MasterKey
-	// KeyRing is nil until the cluster encrypts, and on a node that gets no secrets.
+	// KeyRing is nil until the cluster encrypts.
 	KeyRing *clusterpb.KeyRing
 
 	bucketsByName map[string]*clusterpb.Bucket

@@ -39,7 +39,10 @@ func (m *Map) IsEncrypted() bool { return len(m.KeyRing.GetKeys()) > 0 }
 // key keeps a digest, with which the node authenticates operators. Any other key appears as revoked.
 func RemoveSecrets(update *clusterpb.MapUpdate) {
 	update.LacksSecrets = true
-	update.KeyRing = nil
+	update.KeyRing = update.KeyRing.CloneVT()
+	for _, key := range update.KeyRing.GetKeys() { // Health needs the rest.
+		key.WrappedKey = nil
+	}
 	if update.MasterKey != nil {
 		update.MasterKey = &clusterpb.MasterKey{ModifiedVersion: update.MasterKey.ModifiedVersion, Id: update.MasterKey.Id}
 	}

@@ -40,6 +40,8 @@ func newModel() *model {
 		ranges:      []*Span{{GroupId: 1, EndKey: []byte("g")}, {GroupId: 2, StartKey: []byte("g"), EndKey: []byte("p")}, {GroupId: 3, StartKey: []byte("p")}},
 		indexStores: newStores(), members: newMembers(),
 	}
+	m.MasterKey = &clusterpb.MasterKey{Id: 1}
+	m.KeyRing = &clusterpb.KeyRing{Keys: []*clusterpb.ClusterKey{{Id: 2, MasterKeyId: 1, IsArchived: true}}}
 	m.Header.Sites = []*clusterpb.Site{{Name: "site1"}, {Name: "site2"}, {Name: "site3"}}
 	m.Header.IndexBootstrapped = true
 	m.Header.ClusterVersion = uint32(release.SupportedVersions().Newest)

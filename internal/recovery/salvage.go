@@ -42,7 +42,8 @@ type UnindexedObject struct {
 	UploadID string `json:"upload_id,omitempty"`
 	// Records are in the order of their extents, which need not be that of their bytes. An empty object has none.
 	Records []*clusterpb.Locator `json:"records"`
-	Bytes   uint64               `json:"bytes"`
+	// Bytes is the length of Records, which includes the tags of encryption, or that of the parts.
+	Bytes uint64 `json:"bytes"`
 }
 
 // ListUnindexed returns the unreferenced records of the extents that were written around or after point, by

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
@@ -39,7 +40,7 @@ func TestRecoveryListsNoRecoveredEmptyObject(t *testing.T) {
 		for _, listed := range unindexed {
 			actual = append(actual, fmt.Sprintf("%s: %d", listed.Key, listed.Bytes))
 		}
-		if expected := "lost-byte: 1, lost-copy: 0"; strings.Join(actual, ", ") != expected {
+		if expected := fmt.Sprintf("lost-byte: %d, lost-copy: 0", encryption.ComputeStoredSize(1)); strings.Join(actual, ", ") != expected {
 			t.Errorf("the listed keys and sizes are %q, expected %q", actual, expected)
 		}
 	})

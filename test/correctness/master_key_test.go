@@ -229,3 +229,17 @@ func TestMasterKeyWaitsForItsClusterVersion(t *testing.T) {
 		f.requireRecoveredAccessKeys(key)
 	})
 }
+
+func TestNodeWithoutSecretsReportsTheActiveMasterKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		const indexOnlyNode = 9
+		status, err := callAdmin(f, indexOnlyNode, adminapi.GetStatus, adminapi.Empty{})
+		requireNoError(t, err)
+		isInactive := slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID == "ENCRYPTION_INACTIVE" })
+		if expectedID := f.GetMasterKey().ID().String(); isInactive || status.Recovery.MasterKeyID != expectedID {
+			t.Errorf("the status has master key %q and the findings %v, expected %s and active encryption", status.Recovery.MasterKeyID, status.Findings, expectedID)
+		}
+	})
+}

@@ -147,7 +147,8 @@ func TestRelocationOfANewerVersionDoesNotHideADeletion(t *testing.T) {
 		gateway, key := f.Node(0), index.Key{BucketID: f.BucketID, Name: "key"}
 		row, err := gateway.Index.Get(t.Context(), key)
 		requireNoError(t, err)
-		f.putVersions("key", "b")
+		_, err = gateway.Store.Undelete(t.Context(), f.toAddress("key"), row, true) // This copy has the same data key.
+		requireNoError(t, err)
 		copied, err := gateway.Index.Get(t.Context(), key)
 		requireNoError(t, err)
 		relocation := &indexpb.Relocation{OldLocators: row.Locators, NewLocator: copied.Locators[0]}
