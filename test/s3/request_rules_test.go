@@ -117,7 +117,7 @@ func TestFormFieldIsHonoredOrRefused(t *testing.T) {
 			status      int
 		}{
 			{"x-amz-tagging", "a=b&a=c", 400}, {"tagging", "<Tagging/>", 400}, {"x-amz-acl", "public-read-write", 501},
-			{"x-amz-server-side-encryption", "AES256", 501}, {"x-amz-expected-bucket-owner", "other", 403}, {"If-None-Match", "*", 412},
+			{"x-amz-server-side-encryption", "aws:kms", 501}, {"x-amz-expected-bucket-owner", "other", 403}, {"If-None-Match", "*", 412},
 		} {
 			conditions := fmt.Sprintf(`{"bucket": %q}, {"key": "key"}, {%q: %q}`, c.bucket, test.name, test.value)
 			c.postForm(time.Hour, conditions, "replaced", "key", "key", test.name, test.value).expectStatus(test.status)

@@ -39,32 +39,22 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 // recordMarker recognizes a record by its entry in a record table, because its bytes are encrypted.
 type recordMarker struct {
-	// key may be empty if no other record of the cluster has storedLength.
 	key          string
 	storedLength int64
 }
 
-// generateMarkedRecord returns the content of one record. No other test may use size.
-func generateMarkedRecord(size int) (string, recordMarker) {
-	return strings.Repeat("m", size), recordMarker{storedLength: encryption.ComputeStoredSize(int64(size))}
+// generateMarkedRecord returns the content of one record. No other test may use both key and size.
+func generateMarkedRecord(key string, size int) (string, recordMarker) {
+	return strings.Repeat("m", size), recordMarker{key, encryption.ComputeStoredSize(int64(size))}
 }
 
-// isIn follows docs/formats/stripe.md. The upper bytes of every bucket ID of these tests are zero.
+// isIn follows docs/formats/stripe.md: an entry ends with the record's length, its checksum seed, the key's length and the key.
 func (m recordMarker) isIn(shard []byte) bool {
-	const lengthOffset, keyOffset = 20, 30
-	length := binary.LittleEndian.AppendUint32(nil, uint32(m.storedLength))
-	for len(shard) > keyOffset {
-		position := bytes.Index(shard[lengthOffset:], length)
-		if position < 0 {
-			break
-		}
-		entry := shard[position:]
-		if len(entry) >= keyOffset && binary.LittleEndian.Uint64(entry) < 1<<16 && bytes.HasPrefix(entry[keyOffset:], []byte(m.key)) {
-			return true
-		}
-		shard = entry[1:]
-	}
-	return false
+	const lengthAndSeedBytes = 8
+	pieces := bytes.Split(shard, append(binary.LittleEndian.AppendUint16(nil, uint16(len(m.key))), m.key...))
+	return slices.ContainsFunc(pieces[:len(pieces)-1], func(before []byte) bool {
+		return len(before) >= lengthAndSeedBytes && int64(binary.LittleEndian.Uint32(before[len(before)-lengthAndSeedBytes:])) == m.storedLength
+	})
 }
 
 func (c client) listDriveFiles() []driveFile {
@@ -157,7 +147,7 @@ func (c client) destroyExtent(marker recordMarker) {
 func TestCase19StorageFailureNeverLooksComplete(t *testing.T) {
 	runWithOwnCluster(t, func(t *testing.T, c client) {
 		intact := generateText(19, minPartSize)
-		lost, marker := generateMarkedRecord(500_019)
+		lost, marker := generateMarkedRecord("key", 500_019)
 		u := c.createUpload("key")
 		// The parts pass through different gateways, and so are in different extents.
 		u.complete(u.putPart(1, intact) + u.putPart(2, lost)).expectStatus(200)
@@ -178,7 +168,7 @@ func TestCase20RepeatedCompletionReturnsSameObject(t *testing.T) {
 		c = c.pinToOneGateway()
 		content := generateText(20, minPartSize)
 		u := c.createUpload("key")
-		unlisted, marker := generateMarkedRecord(1_000_020)
+		unlisted, marker := generateMarkedRecord("key", 1_000_020)
 		parts := u.putPart(1, content) + u.putPart(2, "last")
 		u.putPart(3, unlisted)
 		storedFiles := c.waitUntilStored(marker)
@@ -197,7 +187,7 @@ func TestCase28CopiesSurviveCollection(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
 		c = c.pinToOneGateway()
 		content := generateText(28, 300_000)
-		garbage, marker := generateMarkedRecord(1_000_028)
+		garbage, marker := generateMarkedRecord("garbage", 1_000_028)
 		etag := c.put("self", content, "x-amz-meta-mtime", "1")
 		c.put("source", content)
 		c.put("garbage", garbage)

@@ -177,7 +177,7 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 				c.send(method, "key", query, nil).expectError(501, "NotImplemented")
 			}
 		}
-		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-grant-read"} {
+		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption-customer-algorithm", "x-amz-server-side-encryption-aws-kms-key-id", "x-amz-grant-read"} {
 			c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
 		}
 		c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
