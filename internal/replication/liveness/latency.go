@@ -13,8 +13,9 @@ const (
 	maxPeakRoundTrip = TimeoutTicks * TickInterval / 2
 	// The base round trip follows a lasting increase over about baseDriftDivisor heartbeats, of
 	// which each counts for at most maxBaseExcess.
-	baseDriftDivisor = 16
-	maxBaseExcess    = 250 * time.Millisecond
+	baseDriftDivisor   = 16
+	maxBaseExcess      = 250 * time.Millisecond
+	reportDriftDivisor = 256
 )
 
 // latencyState holds the measurements of one peer. A time is the uptime of the host that read it.
@@ -24,7 +25,8 @@ type latencyState struct {
 	peakRoundTrip time.Duration
 	// medianPeakRoundTrip is the median of peakRoundTrip over all live peers.
 	medianPeakRoundTrip time.Duration
-	reportedLatency     time.Duration
+	// baseReportedLatency is the minimum of reportedLatency over about reportDriftDivisor heartbeats.
+	reportedLatency, baseReportedLatency time.Duration
 	// baseRoundTrip is the recent minimum of the round trips.
 	baseRoundTrip time.Duration
 	// lastDelay is the one-way delay of the last envelope, and includes the offset between the two clocks.
@@ -49,6 +51,10 @@ func (p *Peer) WriteLatencyFields(heartbeat *pb.Liveness, uptime time.Duration, 
 // ReadLatencyFields takes the measurements from a heartbeat of the peer that arrived at uptime.
 func (p *Peer) ReadLatencyFields(heartbeat *pb.Liveness, uptime time.Duration) {
 	p.reportedLatency = time.Duration(heartbeat.LatencyNanoseconds)
+	if p.baseReportedLatency == 0 || p.reportedLatency < p.baseReportedLatency {
+		p.baseReportedLatency = p.reportedLatency
+	}
+	p.baseReportedLatency += (p.reportedLatency - p.baseReportedLatency) / reportDriftDivisor
 	p.reportedJitter = time.Duration(heartbeat.JitterNanoseconds)
 	isInBurst := uptime-p.localReceiveTime < PingTickInterval
 	p.remoteSendTime = time.Duration(heartbeat.SendTimeNanoseconds)

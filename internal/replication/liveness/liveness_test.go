@@ -266,3 +266,33 @@ func TestPingTimeoutAllowsForTheStallsOfMostPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestCongestionOfThePeersMakesNoStoreSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		hasBacklog  bool
+		peerLatency time.Duration
+		expected    bool
+	}{
+		"idle peers":                 {true, 20 * ms, true},
+		"congested peers":            {true, 60 * ms, false},
+		"stalls before the increase": {false, 60 * ms, true},
+	} {
+		var detector SlownessDetector
+		p := newLivePeer(20*ms, 20*ms)
+		p.hasSendTimes = true
+		for tick := range uint64(20) {
+			if tick == 5 { // The report arrives late.
+				p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(test.peerLatency)}, 2*time.Second)
+			}
+			if test.hasBacklog {
+				detector.RecordBacklog(tick)
+			}
+			detector.stalls.stallTime = maxStallSample
+			detector.Update(tick, 0, []*Peer{p})
+		}
+		if actual := detector.IsSlow(20); actual != test.expected {
+			t.Errorf("%s: IsSlow is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

@@ -14,6 +14,10 @@ const (
 	jitterMargin = 10 * time.Millisecond
 	// tolerantJitterMargin corresponds to six long stalls in each second.
 	tolerantJitterMargin = 3 * jitterMargin
+	// Both limits rise by congestionFactor times the median increase of the latencies that the peers report.
+	congestionFactor = 2
+	// That margin decays over congestionDecayTicks, because the queues of an overload empty and fill again.
+	congestionDecayTicks = 50
 	// The jitter is a moving average over jitterWindowTicks.
 	jitterWindowTicks = 10
 	// stallWeight multiplies the stall time, because a stall delays a commit on its way in and on its way out.
@@ -43,6 +47,9 @@ type SlownessDetector struct {
 	medianPeerLatency  time.Duration
 	latency            time.Duration
 	jitter             time.Duration
+	congestionMargin   time.Duration
+	jitterTickCount    int
+	backlogEndTick     uint64
 	slowTickCount      int
 	suppressionEndTick uint64
 	penaltyEndTick     uint64
@@ -54,13 +61,14 @@ type SlownessDetector struct {
 func (d *SlownessDetector) Update(tick uint64, syncDuration time.Duration, peers []*Peer) {
 	previousJitter := d.jitter
 	d.jitter += (stallWeight*d.stalls.takeStallTime() + min(syncDuration, maxStallSample) - d.jitter) / jitterWindowTicks
-	var roundTrips, peerLatencies, peerJitters []time.Duration
+	var roundTrips, peerLatencies, peerQueueDelays, peerJitters []time.Duration
 	for _, p := range peers {
 		if !p.isLive {
 			continue
 		}
 		roundTrips = append(roundTrips, p.roundTrip)
 		peerLatencies = append(peerLatencies, p.reportedLatency)
+		peerQueueDelays = append(peerQueueDelays, p.reportedLatency-p.baseReportedLatency)
 		if p.hasSendTimes {
 			peerJitters = append(peerJitters, p.reportedJitter)
 		}
@@ -72,14 +80,25 @@ func (d *SlownessDetector) Update(tick uint64, syncDuration time.Duration, peers
 	d.medianRoundTrip = findMedian(roundTrips)
 	d.medianPeerLatency = findMedian(peerLatencies)
 	d.latency = max(d.medianRoundTrip, syncDuration)
+	// Queues on the links of most peers delay this store's input too, and a leader's most of all.
+	d.congestionMargin = max(congestionFactor*findMedian(peerQueueDelays), d.congestionMargin-d.congestionMargin/congestionDecayTicks)
 	d.slowTickCount++
-	if tick < d.suppressionEndTick || d.latency <= slownessFactor*d.medianPeerLatency+slownessMargin {
+	if tick < d.suppressionEndTick || d.latency <= slownessFactor*d.medianPeerLatency+slownessMargin+d.congestionMargin {
 		d.slowTickCount = 0
 	}
 	// The peers' reports are older than this store's measurement by up to a round trip.
-	hasHighLatency := d.slowTickCount >= slownessOnsetTicks+int(d.medianRoundTrip/TickInterval)
+	onsetTicks := slownessOnsetTicks + int(d.medianRoundTrip/TickInterval)
+	hasHighLatency := d.slowTickCount >= onsetTicks
+	d.jitterTickCount++
+	if len(peerJitters) == 0 || d.jitter <= d.computeJitterLimit(tick, peerJitters)+d.congestionMargin {
+		d.jitterTickCount = 0
+	}
+	// A backlog can be the start of the peers' congestion, which they have yet to report.
+	if tick >= d.backlogEndTick {
+		onsetTicks = 1
+	}
 	// A jitter that only decays does not prolong the penalty.
-	hasHighJitter := len(peerJitters) > 0 && d.jitter >= previousJitter && d.jitter > d.computeJitterLimit(tick, peerJitters)
+	hasHighJitter := d.jitterTickCount >= onsetTicks && d.jitter >= previousJitter
 	if hasHighLatency || hasHighJitter {
 		d.penaltyEndTick = tick + slownessPenaltyTicks
 	}
@@ -98,6 +117,9 @@ func (d *SlownessDetector) computeJitterLimit(tick uint64, peerJitters []time.Du
 // Suppress ignores the latency of the next five seconds, and selects tolerantJitterMargin for them. It cannot ignore
 // the jitter, because the backlog after each stall of a starved store looks like an overload.
 func (d *SlownessDetector) Suppress(tick uint64) { d.suppressionEndTick = tick + slownessPenaltyTicks }
+
+// RecordBacklog notes that a group which the store leads is offered more than it commits.
+func (d *SlownessDetector) RecordBacklog(tick uint64) { d.backlogEndTick = tick + slownessOnsetTicks }
 
 // IsSlow reports whether the store must hand off its leaderships and accept no transfer.
 func (d *SlownessDetector) IsSlow(tick uint64) bool { return tick < d.penaltyEndTick }
