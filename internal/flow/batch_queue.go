@@ -17,8 +17,13 @@ const (
 	// often leaves a queue one item. Reads have no bursts, and their latency is capped below this value.
 	minBurstLatency = 20 * time.Millisecond
 	maxBatchItems   = 1024
-	maxBatchBytes   = 1 << 20
-	minWindow       = 2
+	// maxBatchBytes keeps a batch, which becomes one log entry, from occupying its leader's link for long.
+	maxBatchBytes = 64 << 10
+	// minWindowBytes is the least to which AdjustWindow limits the bytes in flight.
+	minWindowBytes = 8 << 10
+	// After a slow answer, the window grows by this fraction of the batch, and after a fast one by all of it.
+	slowGrowthDivisor = 4
+	minWindow         = 2
 	// initialInterval applies until the first answer. The backlog for a new leader would otherwise fill the window
 	// with single items, and the rest would wait for their answers.
 	initialInterval = time.Millisecond
@@ -46,7 +51,11 @@ type BatchQueue[T any] struct {
 
 	mutex         sync.Mutex
 	pending       []T
+	pendingSizes  []int
 	pendingBytes  int
+	inFlightBytes int
+	// windowBytes bounds inFlightBytes, unless it is zero.
+	windowBytes   int
 	inFlightCount int
 	lastSend      time.Time
 	wasBurst      bool
@@ -71,9 +80,12 @@ func NewBatchQueue[T any](policy *Policy, pacing BatchPacing, send func(items []
 func (q *BatchQueue[T]) Add(item T, byteCount int) {
 	q.mutex.Lock()
 	q.pending = append(q.pending, item)
+	q.pendingSizes = append(q.pendingSizes, byteCount)
 	q.pendingBytes += byteCount
 	switch {
-	case len(q.pending) >= maxBatchItems || q.pendingBytes >= maxBatchBytes:
+	case q.isWindowFull():
+		q.mutex.Unlock()
+	case q.hasFullBatch():
 		q.sendAndUnlock()
 	case q.timerIsSet:
 		q.mutex.Unlock()
@@ -84,6 +96,47 @@ func (q *BatchQueue[T]) Add(item T, byteCount int) {
 	}
 }
 
+// AdjustWindow takes the bytes that have succeeded and failed in a batch that was sent at sendTime, before that batch's Finish.
+//
+// Items that fail after a slow answer or none are sent again, and could fill the receiver's link by themselves. Such a
+// failure therefore starts a limit on the bytes in flight. The limit ends when a fast answer finds it half unused.
+func (q *BatchQueue[T]) AdjustWindow(sendTime time.Time, succeededBytes, failedBytes int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isSlow := time.Since(sendTime) > q.config.SlowLatency
+	switch {
+	case isSlow && failedBytes > 0:
+		q.windowBytes = max(min(cmp.Or(q.windowBytes, q.inFlightBytes), q.inFlightBytes)-failedBytes, minWindowBytes)
+	case q.windowBytes == 0:
+	case isSlow:
+		q.windowBytes += succeededBytes / slowGrowthDivisor
+	case failedBytes == 0 && q.inFlightBytes+q.pendingBytes < q.windowBytes/2:
+		q.windowBytes = 0
+	default:
+		q.windowBytes += succeededBytes
+	}
+}
+
+// InheritWindow starts a limit on the bytes in flight if previous, whose items move to q, has one.
+func (q *BatchQueue[T]) InheritWindow(previous *BatchQueue[T]) {
+	previous.mutex.Lock()
+	hasWindow := previous.windowBytes > 0
+	previous.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if hasWindow && q.windowBytes == 0 {
+		q.windowBytes = q.inFlightBytes + minWindowBytes
+	}
+}
+
+func (q *BatchQueue[T]) isWindowFull() bool {
+	return q.windowBytes > 0 && q.inFlightBytes >= q.windowBytes
+}
+
+func (q *BatchQueue[T]) hasFullBatch() bool {
+	return len(q.pending) >= maxBatchItems || q.pendingBytes >= maxBatchBytes
+}
+
 func (q *BatchQueue[T]) computeInterval() time.Duration {
 	return min(q.latency/q.depth, q.maxInterval)
 }
@@ -91,7 +144,7 @@ func (q *BatchQueue[T]) computeInterval() time.Duration {
 // scheduleAndUnlock sends the pending items now or sets the timer. If the window is full, it leaves
 // them to the next answer.
 func (q *BatchQueue[T]) scheduleAndUnlock(minDelay time.Duration) {
-	if len(q.pending) == 0 || q.inFlightCount >= max(minWindow, q.config.SharedWindow/max(1, q.countSenders())) {
+	if len(q.pending) == 0 || q.isWindowFull() || q.inFlightCount >= max(minWindow, q.config.SharedWindow/max(1, q.countSenders())) {
 		q.mutex.Unlock()
 		return
 	}
@@ -121,26 +174,52 @@ func (q *BatchQueue[T]) sendAndUnlock() {
 		q.timer.Stop()
 		q.timerIsSet = false
 	}
-	items := q.pending
-	if len(items) == 0 {
+	if len(q.pending) == 0 || q.isWindowFull() {
 		q.mutex.Unlock()
 		return
 	}
 	start := time.Now()
-	q.pending, q.pendingBytes, q.lastSend = make([]T, 0, len(items)), 0, start
+	items, byteCount := q.takeBatch()
+	q.lastSend = start
 	q.wasBurst = len(items) > 1
 	q.inFlightCount++
+	q.inFlightBytes += byteCount
+	hasRemainder := len(q.pending) > 0
 	q.mutex.Unlock()
-	q.send(items, func() bool { return q.finishBatch(start) })
+	q.send(items, func() bool { return q.finishBatch(start, byteCount) })
+	if hasRemainder {
+		q.mutex.Lock()
+		q.scheduleAndUnlock(0)
+	}
+}
+
+// takeBatch removes at least one pending item, and as many as fit in a batch and in the window.
+func (q *BatchQueue[T]) takeBatch() (items []T, byteCount int) {
+	maxBytes, count := maxBatchBytes, 0
+	if q.windowBytes > 0 {
+		maxBytes = min(maxBytes, q.windowBytes-q.inFlightBytes)
+	}
+	for ; count < min(len(q.pending), maxBatchItems) && byteCount < maxBytes; count++ {
+		byteCount += q.pendingSizes[count]
+	}
+	q.pendingBytes -= byteCount
+	items = q.pending[:count:count]
+	if count == len(q.pending) {
+		q.pending, q.pendingSizes = make([]T, 0, count), q.pendingSizes[:0]
+	} else {
+		q.pending, q.pendingSizes = q.pending[count:], q.pendingSizes[count:]
+	}
+	return items, byteCount
 }
 
 // finishBatch paces the queue only if a batch that was sent after a slow answer has a slow answer too.
 // After a stall of the receiver it has not, and meanwhile the window bounds the backlog.
 // See journal/index-congestion.md.
-func (q *BatchQueue[T]) finishBatch(sendTime time.Time) (isCongested bool) {
+func (q *BatchQueue[T]) finishBatch(sendTime time.Time, byteCount int) (isCongested bool) {
 	latency := time.Since(sendTime)
 	q.mutex.Lock()
 	q.inFlightCount--
+	q.inFlightBytes -= byteCount
 	// The cap keeps one timeout from delaying the batches after it for long.
 	q.latency += (min(latency, 2*q.depth*q.maxInterval) - q.latency) / 4
 	switch fairInterval := q.config.ComputeFairInterval(q.countSenders()); {

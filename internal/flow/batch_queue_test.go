@@ -234,3 +234,49 @@ func TestBacklogForANewReceiverIsSentInTwoBatchesWithoutAnAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowFailuresLimitTheBytesInFlightUntilAnswersAreFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const itemBytes, itemCount = 1 << 10, 1000
+		var mutex sync.Mutex
+		var inFlightCount, maxInFlightCount, answeredCount int
+		latency := time.Second
+		var queue *BatchQueue[int]
+		queue = NewBatchQueue(newTestPolicy(), writeDepth, func(items []int, finish Finish) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			inFlightCount += len(items)
+			maxInFlightCount = max(maxInFlightCount, inFlightCount)
+			sendTime, succeededBytes, failedBytes := time.Now(), len(items)*itemBytes, 0
+			if latency == time.Second {
+				succeededBytes, failedBytes = 0, succeededBytes
+			}
+			time.AfterFunc(latency, func() {
+				mutex.Lock()
+				inFlightCount -= len(items)
+				answeredCount += len(items)
+				mutex.Unlock()
+				queue.AdjustWindow(sendTime, succeededBytes, failedBytes)
+				finish()
+			})
+		}, func() int { return 1 })
+		queue.Add(0, itemBytes)
+		time.Sleep(2 * time.Second)
+		for item := range itemCount {
+			queue.Add(item, itemBytes)
+		}
+		time.Sleep(3 * time.Second)
+		mutex.Lock()
+		if expected := minWindowBytes / itemBytes; maxInFlightCount != expected {
+			t.Errorf("%d items were in flight, expected %d", maxInFlightCount, expected)
+		}
+		latency = roundTrip
+		mutex.Unlock()
+		time.Sleep(time.Second + 10*roundTrip)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if answeredCount != itemCount+1 {
+			t.Errorf("%d items were answered, expected %d", answeredCount, itemCount+1)
+		}
+	})
+}

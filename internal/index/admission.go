@@ -78,9 +78,9 @@ func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, isC
 	}
 	commitLatency := time.Duration(response.CommitLatencyUs) * time.Microsecond
 	limitDelay := time.Duration(load.GetLimitDelayUs()) * time.Microsecond
-	wasRefused := !op.firstRefusalTime.IsZero()
-	if wasRefused {
-		limitDelay += now.Sub(op.firstRefusalTime)
+	if !op.firstRefusalTime.IsZero() {
+		// The latency of a long last attempt can be constant.
+		limitDelay += min(now.Sub(op.firstRefusalTime), op.sendTime.Sub(op.firstRefusalTime)+policy.IndexRange.TargetDelay)
 	}
 
 	limiter := c.findLimiter(version)
@@ -90,10 +90,7 @@ func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, isC
 		}
 		limiter = c.addLimiter(version, now)
 	}
-	delay := limitDelay
-	if commitDelay := limiter.commitLatency.computeQueueDelay(policy, now, commitLatency, isCommitted); !wasRefused {
-		delay += commitDelay
-	}
+	delay := limitDelay + limiter.commitLatency.computeQueueDelay(policy, now, commitLatency, isCommitted)
 	// A split may relieve the range, and a commit latency may turn out to be constant.
 	period := policy.Admission.SplitPeriod
 	if load.GetKeyPattern() != indexpb.RangeLoad_DIVISIBLE && limitDelay > policy.IndexRange.TargetDelay {
@@ -105,7 +102,7 @@ func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, isC
 	if isCommitted {
 		limiter.RecordCompletion(1)
 	}
-	limiter.RecordDelay(now, delay)
+	limiter.RecordDelay(now, min(delay, policy.IndexRange.DrainTime))
 }
 
 // recordRefusal notes that the range refused an attempt of op, and reports whether op must fail.
@@ -114,5 +111,40 @@ func (c *Client) recordRefusal(op *operation, now time.Time) (isExpired bool) {
 		op.firstRefusalTime = now
 	}
 	limiter := c.findLimiter(c.findRangeVersion(op.key))
-	return limiter != nil && !op.mutation.Ambiguous && limiter.CheckWait(now, now.Sub(op.firstRefusalTime)) != nil
+	if limiter == nil {
+		return false
+	}
+	limiter.commitLatency.recordRefusal()
+	return !op.mutation.Ambiguous && limiter.CheckWait(now, now.Sub(op.firstRefusalTime)) != nil
+}
+
+// expireQueued is called when op leaves its queue. It counts a long wait of a mutation for its store's window as a refusal,
+// and reports whether that has ended op.
+func (c *Client) expireQueued(op *operation) bool {
+	op.sendTime = time.Now()
+	if op.classify() != classMutation || op.sendTime.Sub(op.queueTime) <= c.config.Flow.IndexBatches.SlowLatency {
+		return false
+	}
+	if op.firstRefusalTime.IsZero() {
+		op.firstRefusalTime = op.queueTime
+	}
+	c.recordQueueDelay(op, &indexpb.Response{}, false, time.Now())
+	return c.recordRefusal(op, time.Now()) && !op.endAttempt(&indexpb.Result{Status: indexpb.Status_OVERLOADED}, true)
+}
+
+func (op *operation) estimateBytes() int { return len(op.key) + len(op.mutation.GetRow()) }
+
+// adjustWindow reports the outcome of a batch of mutations to its queue. response is nil if the call has failed.
+func (c *Client) adjustWindow(key queueKey, sent *batch, response *indexpb.Response) {
+	var succeededBytes, failedBytes int
+	for i, op := range sent.operations {
+		switch results := response.GetResults(); {
+		case op == nil, i < len(results) && results[i].Status == indexpb.Status_WRONG_OWNER:
+		case i >= len(results) || results[i].Status == indexpb.Status_UNKNOWN || results[i].Status == indexpb.Status_OVERLOADED:
+			failedBytes += op.estimateBytes()
+		default:
+			succeededBytes += op.estimateBytes()
+		}
+	}
+	c.findQueue(key).AdjustWindow(sent.sendTime, succeededBytes, failedBytes)
 }

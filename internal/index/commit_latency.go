@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// The latency is steady once steadyWindowCount consecutive means are within the target delay of the first.
 	// They must end within AdmissionConfig.SplitPeriod of a step in the latency, which would otherwise begin an overload.
 	steadyWindowCount = 4
+	// A window with a refusal lowers the constant part by this fraction, down to the lowest mean so far.
+	refusalDecayDivisor = 8
 )
 
 // commitLatencyFilter separates the commit latency of a range into a constant part, such as the round trip between
@@ -24,10 +27,12 @@ const (
 type commitLatencyFilter struct {
 	mutex           sync.Mutex
 	constantLatency time.Duration
+	lowestMean      time.Duration
 
 	windowStart  time.Time
 	latencySum   time.Duration
 	latencyCount int
+	hasRefusal   bool
 
 	firstSteadyMean time.Duration
 	steadyCount     int
@@ -53,6 +58,13 @@ func (f *commitLatencyFilter) computeQueueDelay(policy *flow.Policy, now time.Ti
 	return f.computeExcessLocked(policy, latency)
 }
 
+// recordRefusal notes that the range's queue may be full, which keeps its latency constant too.
+func (f *commitLatencyFilter) recordRefusal() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hasRefusal = true
+}
+
 // computeExcessLocked allows a quarter of the constant latency for its variation. The result is capped at the drain
 // time, because attempts have different timeouts, and a shorter one after a longer one is no sign of a shrinking queue.
 func (f *commitLatencyFilter) computeExcessLocked(policy *flow.Policy, latency time.Duration) time.Duration {
@@ -64,7 +76,12 @@ func (f *commitLatencyFilter) closeWindowLocked(policy *flow.Policy) {
 	mean, targetDelay := f.latencySum/time.Duration(f.latencyCount), policy.IndexRange.TargetDelay
 	f.latencySum, f.latencyCount = 0, 0
 	f.constantLatency = min(f.constantLatency, mean)
-	if (mean - f.firstSteadyMean).Abs() > targetDelay {
+	f.lowestMean = min(cmp.Or(f.lowestMean, mean), mean)
+	if f.hasRefusal {
+		f.constantLatency = max(f.constantLatency-f.constantLatency/refusalDecayDivisor, min(f.constantLatency, f.lowestMean))
+	}
+	if f.hasRefusal || (mean-f.firstSteadyMean).Abs() > targetDelay {
+		f.hasRefusal = false
 		f.firstSteadyMean, f.steadyCount = mean, 0
 	}
 	f.steadyCount++

@@ -85,7 +85,12 @@ func (c *Client) enqueue(key queueKey, op *operation) {
 	if key.class == classUnbatched {
 		c.sendQueuedBatch(key, []*operation{op}, func() bool { return false })
 	} else {
-		c.findQueue(key).Add(op, len(op.key)+len(op.mutation.GetRow()))
+		queue := c.findQueue(key)
+		if op.queue != nil && op.queue != queue {
+			queue.InheritWindow(op.queue)
+		}
+		op.queue, op.queueTime = queue, time.Now()
+		queue.Add(op, op.estimateBytes())
 	}
 }
 
@@ -126,7 +131,7 @@ func (c *Client) reroute(op *operation, nodeID uint32) bool {
 
 // sendBatch sends operations, which are all mutations or all reads, in one request.
 func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.Finish) {
-	operations = slices.DeleteFunc(operations, func(op *operation) bool { return c.reroute(op, nodeID) || !op.beginAttempt() })
+	operations = slices.DeleteFunc(operations, func(op *operation) bool { return c.reroute(op, nodeID) || c.expireQueued(op) || !op.beginAttempt() })
 	if len(operations) == 0 {
 		finish()
 		return
@@ -143,6 +148,7 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 		}
 	}
 	monitor := c.findMonitor(nodeID)
+	key := queueKey{nodeID: nodeID, class: operations[0].classify()}
 	sent := &batch{operations: operations, finish: finish, sendTime: time.Now()}
 	handleResponse := func(response *indexpb.Response, _ rpc.Payload, err error) {
 		if !monitor.removeBatch(sent, err == nil) {
@@ -159,6 +165,9 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			for _, op := range sent.completed {
 				c.recordQueueDelay(op, response, true, now)
 			}
+		}
+		if key.class == classMutation {
+			c.adjustWindow(key, sent, response)
 		}
 		c.handleResponse(nodeID, operations, response, err)
 		if finish() {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -22,17 +23,19 @@ type operation struct {
 	destinationID atomic.Uint32 // Of the latest attempt.
 
 	// The next fields belong to the queue, call or timer that holds the operation.
-	hasSentPeek       bool
-	redirectCount     int // Since the last backoff.
-	backoffCount      int
-	lookupCount       int // Of lookups that found no leader.
-	timeoutCount      int
-	localAttemptCount int       // Of attempts at a replica in this site that need not lead.
-	hasNoLeader       bool      // A lookup found no reachable leader.
-	routeUpdateCount  uint64    // Of the route cache, when the destination was chosen.
-	firstRefusalTime  time.Time // Of the first OVERLOADED result of a mutation.
-	needsAllCells     bool      // The stores of the cached route do not know the key.
-	needsDigest       bool      // The result of the last attempt must have a digest.
+	hasSentPeek         bool
+	redirectCount       int // Since the last backoff.
+	backoffCount        int
+	lookupCount         int // Of lookups that found no leader.
+	timeoutCount        int
+	localAttemptCount   int                          // Of attempts at a replica in this site that need not lead.
+	hasNoLeader         bool                         // A lookup found no reachable leader.
+	routeUpdateCount    uint64                       // Of the route cache, when the destination was chosen.
+	queue               *flow.BatchQueue[*operation] // Of the latest attempt.
+	queueTime, sendTime time.Time                    // When the operation entered and left that queue.
+	firstRefusalTime    time.Time                    // Of the first OVERLOADED result of a mutation.
+	needsAllCells       bool                         // The stores of the cached route do not know the key.
+	needsDigest         bool                         // The result of the last attempt must have a digest.
 
 	mutex       sync.Mutex
 	isInFlight  bool
