@@ -364,6 +364,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The tail of small PUTs](put-tail.md)
 - [Reads without the leader](quorum-reads.md)
 - [The race detector and virtual time](race-detector.md)
+- [Overloads of the Raft path](raft-overload.md)
 - [Paying for nine voters](raft-batching.md)
 - [Finding a key's range](range-directory.md)
 - [Splitting and spreading index ranges](range-splits.md)

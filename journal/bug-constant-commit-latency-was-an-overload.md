@@ -49,13 +49,12 @@ The real queue, in virtual time: the followers' links carry 1,130 PUT/s. Single 
 - A model with a slow write-ahead log hung, because virtual time does not advance while a goroutine waits for a mutex.
 - A model that also limited the leader's link collapsed at about 15% above its capacity, before and after the first two changes. The requests then wait outside the store, which measures nothing.
 
-## Still open
+## What remained
 
 At 105% of the capacity and 20 ms, `TestGrowingCommitLatencyIsRefused` failed 1 of 507 runs with 46 PUT/s and latencies of minutes, and once in CI with 6 PUT/s.
-On an earlier commit, 1 of 518 runs had a mean latency of 705 ms against the limit of 700. The cause is unknown; an election behind the full links, as above, is the first suspect.
-Fifty repeats had not shown it. The test keeps its limits and is marked as an intermittent expected failure, so it detects no regression until the mark is removed.
+On an earlier commit, 1 of 518 runs had a mean latency of 705 ms against the limit of 700. The cause was a hand-off to a follower with a full link.
+[Overloads of the Raft path](raft-overload.md) has that fix, and those of the slow recovery and of the leader's own link.
 
-At twice the capacity the range refuses, but recovers slowly: each attempt that times out is proposed again, so the backlog of the first 3 s multiplies until its clients give up.
 A queue that grows by less than 40 ms in 1.2 s is taken for constant latency until its attempts time out. A constant latency of a second or more makes
 every first attempt time out, and limits a store to about 300 mutations in progress.
 

@@ -242,7 +242,7 @@ func TestSlowFailuresLimitTheBytesInFlightUntilAnswersAreFast(t *testing.T) {
 		var inFlightCount, maxInFlightCount, answeredCount int
 		latency := time.Second
 		var queue *BatchQueue[int]
-		queue = NewBatchQueue(newTestPolicy(), writeDepth, func(items []int, finish Finish) {
+		queue = NewBatchQueue(newTestPolicy(), writePacing, func(items []int, finish Finish) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			inFlightCount += len(items)

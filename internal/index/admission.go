@@ -137,6 +137,9 @@ func (op *operation) estimateBytes() int { return len(op.key) + len(op.mutation.
 // adjustWindow reports the outcome of a batch of mutations to its queue. response is nil if the call has failed.
 func (c *Client) adjustWindow(key queueKey, sent *batch, response *indexpb.Response) {
 	var succeededBytes, failedBytes int
+	for _, op := range sent.completed {
+		succeededBytes += op.estimateBytes()
+	}
 	for i, op := range sent.operations {
 		switch results := response.GetResults(); {
 		case op == nil, i < len(results) && results[i].Status == indexpb.Status_WRONG_OWNER:

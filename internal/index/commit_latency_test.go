@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // setSiteRoundTrip replaces the round trip between sites with the result of getRoundTrip at each transfer.
@@ -73,10 +72,8 @@ func (f *fixture) limitFollowerBandwidth() {
 	f.Network.SetBandwidth(200_000, slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID })...)
 }
 
-// In about one run of 500, the range does not recover from the overload.
 func TestGrowingCommitLatencyIsRefused(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `expected refusals, three quarters of \d+ PUT/s`, IsIntermittent: true})
 	const secondCount = 10
 	for roundTrip, maxMeanLatency := range map[time.Duration]time.Duration{20 * time.Millisecond: 700 * time.Millisecond, 350 * time.Millisecond: 1400 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {

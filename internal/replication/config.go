@@ -58,6 +58,9 @@ type Config struct {
 	// it is longer while commits are slow. A request never waits while no round is in flight. The
 	// default is 2 ms; see journal/raft-batching.md.
 	BatchInterval time.Duration
+	// MaxProposalWait is how long a command waits while its group commits less than it is offered. It then fails with
+	// ErrOverloaded. The default is 5 s.
+	MaxProposalWait time.Duration
 	// DisablesEarlyFailover keeps a silent leader until its store is dead. It suits a group for which
 	// an unnecessary election costs more than a second without a leader.
 	DisablesEarlyFailover bool
@@ -75,6 +78,7 @@ func (c *Config) applyDefaults() {
 	c.MemTableBytes = cmp.Or(c.MemTableBytes, 32<<20)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 64<<20)
 	c.BatchInterval = cmp.Or(c.BatchInterval, 2*time.Millisecond)
+	c.MaxProposalWait = cmp.Or(c.MaxProposalWait, requestTimeoutTicks*tickInterval)
 	if c.Observer == nil {
 		c.Observer = nullObserver{}
 	}

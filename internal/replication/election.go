@@ -27,6 +27,7 @@ type campaigner struct {
 	reportEndTick     uint64
 	// campaignTicks counts down to the next campaign while there is no leader.
 	campaignTicks int
+	holdDown      holdDown
 	longerLog     longerLog
 	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
 	suspicionTicks int

@@ -10,8 +10,8 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
-const maxEnvelopeBytes = 4 << 20
+// maxEnvelopeBytes starts a new envelope. Only a complete one shows that its sender is live.
+const maxEnvelopeBytes = maxAppendBytes
 
 // envelopeSender collects the messages for each peer, and sends them as one envelope.
 type envelopeSender struct {

@@ -28,7 +28,7 @@ func (c *campaigner) recordLeaderActivity(nodeID uint32) {
 func (c *campaigner) pingLeader() {
 	r := c.replica
 	switch p := r.host.peerTable.peers[r.leaderNodeID]; {
-	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover:
+	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover || c.isHeldDown():
 	case p.IsUnresponsive():
 		c.failOver()
 	default:
@@ -129,7 +129,7 @@ func (d *failoverDetector) checkResponsiveness(p *peer) {
 // visitActiveFollowers visits the replicas that leader's store leads, and that are active or suspect it.
 func (d *failoverDetector) visitActiveFollowers(leader *peer, visit func(*campaigner)) {
 	for _, r := range d.host.replicaTable.ordered {
-		if r.leaderNodeID == leader.nodeID && (r.campaigner.isActive() || r.campaigner.suspicionTicks > 0) {
+		if r.leaderNodeID == leader.nodeID && (r.campaigner.isActive() || r.campaigner.suspicionTicks > 0) && !r.campaigner.isHeldDown() {
 			visit(&r.campaigner)
 		}
 	}

@@ -19,6 +19,7 @@ type leaderState struct {
 	replica    *replica
 	leadership Leadership
 	followers  map[uint64]*followerState
+	window     proposalWindow
 	// liveMatchIndex is an index that all live replicas have reached.
 	liveMatchIndex uint64
 	// isSendingStoredEntries is set while a live follower catches up from the log on disk.
@@ -47,6 +48,8 @@ type followerState struct {
 	confirmedRunID uint64
 	// isSecondary is set if a quorum of other followers answers sooner.
 	isSecondary bool
+	// lastAppendIndex is the index that precedes the entries of the last append.
+	lastAppendIndex uint64
 	// readingEndTick is when the follower no longer counts as serving quorum reads.
 	readingEndTick uint64
 }
@@ -86,8 +89,10 @@ func (l *leaderState) tickLeader() bool {
 		return true
 	}
 	l.proposeConfirmation()
-	if l.needsNewTerm || !r.may(canLead) || r.host.declinesLeadership() {
-		l.transferToSuccessor()
+	if mustTransfer := l.needsNewTerm || !r.may(canLead) || r.host.isDraining; mustTransfer || r.host.declinesLeadership() {
+		if mustTransfer || !r.campaigner.isHeldDown() {
+			l.transferToSuccessor()
+		}
 		isWaiting = true
 	}
 	if r.descriptor.IsChangingMembership() {
@@ -320,4 +325,17 @@ func (h *Host) drainLeaderships() (remainingCount int) {
 		}
 	}
 	return remainingCount
+}
+
+// isRepeatedProbe reports whether message repeats the entries of the previous append to a follower whose log Raft is probing. Raft
+// does that at every heartbeat response, however long the first copy takes. An append without entries finds the end of the log too.
+func (l *leaderState) isRepeatedProbe(message *raftpb.Message) (isRepeated bool) {
+	follower := l.getFollower(message.GetTo())
+	if follower.lastAppendIndex == message.GetIndex() {
+		l.replica.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+			isRepeated = isRepeated || replicaID == message.GetTo() && progress.State == tracker.StateProbe
+		})
+	}
+	follower.lastAppendIndex = message.GetIndex()
+	return isRepeated
 }

@@ -9,7 +9,7 @@ type metrics struct {
 	replicas, leaders, awakeReplicas, leaderlessReplicas, unconfirmedReplicas, unverifiedReplicas prometheus.Gauge
 
 	commands, entries, readRounds, sentMessages, sentEnvelopes prometheus.Counter
-	catchUpBytes                                               prometheus.Counter
+	catchUpBytes, refusedCommands                              prometheus.Counter
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
 	divergedReplicas, slowPeriods, disagreements               prometheus.Counter
 
@@ -40,6 +40,7 @@ func newMetrics(config *Config) *metrics {
 	m.unconfirmedReplicas = newGauge("unconfirmed_replicas", "Local replicas that have not completed the restart protocol.")
 	m.unverifiedReplicas = newGauge("unverified_replicas", "Local replicas that serve nothing, because they have not been shown to match the others.")
 	m.commands = newCounter("proposed_commands", "Application commands proposed.")
+	m.refusedCommands = newCounter("refused_commands", "Application commands refused because their group committed less than it was offered.")
 	m.entries = newCounter("proposed_entries", "Log entries proposed.")
 	m.readRounds = newCounter("read_rounds", "ReadIndex rounds started.")
 	m.sentMessages = newCounter("sent_messages", "Messages of groups sent to peers.")

@@ -10,7 +10,7 @@ import (
 )
 
 // maxEntryBytes ends an entry; a larger command has an entry of its own.
-const maxEntryBytes = 256 << 10
+const maxEntryBytes = maxAppendBytes
 
 // maxCommitDelayEstimate keeps a recent stall of the peers from dating an entry long after its commit.
 const maxCommitDelayEstimate = 50 * time.Millisecond

@@ -117,6 +117,9 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 		r.campaigner.isCampaignUrgent = false
+		if r.campaigner.lastLeaderTerm != r.hardState.Term {
+			r.campaigner.holdDown.recordNewLeader(r.host.tickCount)
+		}
 		r.campaigner.lastLeaderTerm = r.hardState.Term
 	}
 	if wasLeader {
@@ -137,6 +140,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 	case raftpb.MsgApp:
 		if len(message.Entries) == 0 && !r.admitEmptyAppend(message.GetTo()) {
 			return
+		}
+		if len(message.Entries) > 0 && r.leader != nil && r.leader.isRepeatedProbe(message) {
+			message.Entries = nil
 		}
 		encoded.Entries = make([]*pb.Entry, len(message.Entries))
 		for i, entry := range message.Entries {

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxAppendBytes      = 256 << 10
+	// maxAppendBytes keeps a follower behind a saturated link from mistaking the transfer of one message for silence.
+	maxAppendBytes      = 32 << 10
 	maxInflightAppends  = 1024
 	maxInflightBytes    = 8 << 20
 	maxUnappliedBytes   = 32 << 20

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -20,6 +21,8 @@ type request struct {
 	hostCommand *pb.HostCommand
 	// readSet is set for a read that needs no leader.
 	readSet ReadSet
+	// queueTime is when the event loop took the request.
+	queueTime time.Time
 	// Exactly one callback is set.
 	onResult func(result any, err error)
 	onRead   func(err error)
@@ -97,7 +100,9 @@ func (l *eventLoop) admitRequests() bool {
 	l.requestBatch = h.inbox.takeRequests(l.requestBatch)
 	requests := l.requestBatch
 	l.requestBatch = requests[:0]
+	now := time.Now()
 	for _, request := range requests {
+		request.queueTime = now
 		switch r := h.replicaTable.byGroupID[request.groupID]; {
 		case r == nil:
 			request.fail(ErrGroupNotFound)
@@ -115,7 +120,7 @@ func (l *eventLoop) admitRequests() bool {
 // requestTracker holds the unfinished requests of a replica.
 type requestTracker struct {
 	replica *replica
-	// queuedRequests wait for the next dispatch, or for the end of an election or a transfer.
+	// queuedRequests wait for the next dispatch, for the end of an election or a transfer, or for the proposalWindow.
 	queuedRequests   []request
 	proposals        []*proposal
 	readRounds       []*readRound
@@ -156,15 +161,7 @@ func (t *requestTracker) dispatchRequests() {
 	}
 	t.startReadRound(reads)
 	t.queuedRequests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil })
-	for len(t.queuedRequests) > 0 {
-		if first := t.queuedRequests[0]; first.hostCommand != nil {
-			t.queuedRequests = t.queuedRequests[1:]
-			t.proposeHostCommand(first.hostCommand, first.onResult)
-		} else {
-			t.proposeCommands()
-		}
-	}
-	t.queuedRequests = nil
+	t.proposeQueuedRequests()
 }
 
 // rejectAllButChecks returns the requests for a consistency check, which can verify a leader.

@@ -15,6 +15,8 @@ import (
 const (
 	// maxPendingMutations bounds the mutations of one range between admission and their results.
 	maxPendingMutations = 32768
+	// maxProposalWait leaves a mutation that has waited for it the time to commit within its attempt.
+	maxProposalWait = 150 * time.Millisecond
 	// maxLatencyPerMutation is far more than a mutation delays those behind it, because a store commits them in batches.
 	maxLatencyPerMutation = time.Millisecond
 	// writeLimitBurst is the unused time of the write limit that a range can make up for.

@@ -132,7 +132,7 @@ func Open(config Config) (*Server, error) {
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
-		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
+		MaxProposalWait: maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)

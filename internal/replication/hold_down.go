@@ -1,0 +1,39 @@
+package replication
+
+const (
+	// A group that has had holdDownLeaderCount new leaders within holdDownPeriodTicks is held down for holdDownTicks.
+	holdDownLeaderCount = 3
+	holdDownPeriodTicks = 50
+	holdDownTicks       = 100
+	// A leader with a backlog extends that to at most maxHoldDownTicks.
+	maxHoldDownTicks = 300
+)
+
+// holdDown suspends the optional elections of a group, the early failover and the hand-off of a slow store, when they
+// have not helped. Load that saturates a leader's link makes every leader seem silent or slow, and each election adds
+// to it. A dead leader is still replaced after liveness.TimeoutTicks. See journal/raft-overload.md.
+type holdDown struct {
+	// periodEndTicks holds the end of holdDownPeriodTicks for each of the last leaders, the latest first.
+	periodEndTicks      [holdDownLeaderCount]uint64
+	endTick, maxEndTick uint64
+}
+
+func (d *holdDown) recordNewLeader(tick uint64) {
+	copy(d.periodEndTicks[1:], d.periodEndTicks[:])
+	d.periodEndTicks[0] = tick + holdDownPeriodTicks
+	if tick < d.periodEndTicks[holdDownLeaderCount-1] || tick < d.endTick {
+		d.endTick = tick + holdDownTicks
+		d.maxEndTick = tick + maxHoldDownTicks
+	}
+}
+
+// recordBacklog extends a running hold-down, because its cause has not ended.
+func (d *holdDown) recordBacklog(tick uint64) {
+	if tick < d.endTick {
+		d.endTick = min(tick+holdDownTicks, d.maxEndTick)
+	}
+}
+
+func (c *campaigner) isHeldDown() bool {
+	return c.replica.host.tickCount < c.holdDown.endTick
+}

@@ -1,0 +1,86 @@
+package replication_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// The followers' links carry 100 commands per second, and the leader is offered 1,000.
+func TestExcessCommandsAreRefusedAndLeaveNoBacklog(t *testing.T) {
+	const commandBytes, secondCount = 10_000, 5
+	options := clusterOptions{configure: func(_ uint32, config *replication.Config) {
+		config.MaxProposalWait = 150 * time.Millisecond
+		config.DisablesEarlyFailover = true
+	}}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		c.put("key", "a")
+		c.Network.SetBandwidth(100*commandBytes, 2, 3, 4, 5, 6, 7, 8, 9)
+		initialCount := c.sumMetric("proposed_commands_total")
+		var committedCount, failedCount atomic.Int64
+		command := []byte("key=" + strings.Repeat("v", commandBytes))
+		for range 1000 * secondCount {
+			c.Host(1).SuppressLeaderTransfer()
+			c.Host(1).ProposeAsync(rootGroupID, command, func(_ any, err error) {
+				if err == nil {
+					committedCount.Add(1)
+				} else if !errors.Is(err, replication.ErrOverloaded) {
+					failedCount.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		requireWithin(t, 10*siteRoundTrip, func() { c.put("key", "b") })
+		requireEqual(t, "commands with another error", failedCount.Load(), 0)
+		requireEqual(t, "proposed commands", c.sumMetric("proposed_commands_total")-initialCount, int(committedCount.Load())+1)
+		if actual := committedCount.Load(); actual < 80*secondCount {
+			t.Errorf("%d commands were committed, expected at least %d", actual, 80*secondCount)
+		}
+	})
+}
+
+// Each leader in turn stalls for longer than a ping may take, and for less than the timeout of its store.
+func TestElectionsThatDoNotHelpAreHeldDown(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		for range 6 {
+			c.writeFor(200 * time.Millisecond)
+			leaderID := c.FindLeader(rootGroupID)
+			c.Network.Pause(leaderID)
+			time.Sleep(700 * time.Millisecond)
+			c.Network.Resume(leaderID)
+		}
+		if actual := c.sumMetric("leaderships_total"); actual < 2 || actual > 4 {
+			t.Errorf("the group has had %d leaders, expected 2 to 4", actual)
+		}
+		c.Crash(c.WaitForLeader(rootGroupID))
+		requireWithin(t, 3*time.Second, func() { c.put("key", "b") })
+	})
+}
+
+// Raft repeats its probe for every heartbeat response, and a read round has 80 of them in a second.
+func TestProbesOfAFollowerDoNotFillItsLink(t *testing.T) {
+	const commandBytes, commandCount, bytesPerSecond = 30_000, 10, 200_000
+	runCluster(t, clusterOptions{siteRoundTrip: 200 * time.Millisecond}, func(t *testing.T, c *testCluster) {
+		c.runUntilEnd(func() {
+			c.Host(1).ReadIndexAsync(rootGroupID, func(error) {})
+			time.Sleep(10 * time.Millisecond)
+		})
+		c.Crash(2)
+		time.Sleep(1500 * time.Millisecond)
+		for range commandCount {
+			c.put("key", strings.Repeat("v", commandBytes))
+		}
+		c.Network.SetBandwidth(bytesPerSecond, 2)
+		c.Start(2)
+		requireWithin(t, 4*time.Second, func() {
+			c.WaitUntil("the follower has caught up", func() bool {
+				return c.getStatus(2, rootGroupID).AppliedIndex == c.getStatus(1, rootGroupID).AppliedIndex
+			})
+		})
+	})
+}
