@@ -74,3 +74,8 @@ Each figure is from one run of real processes on four cores that other work shar
 | Convergence within 210 s | 61 s |
 
 The first runbook for transported machines ran `init` alone. It passed, but `init` keeps existing certificates, which name the old admin host. It now deletes them first.
+
+Run B had the full topology: 3 x 14 machines with nine drives, 84+60 and four cells, with `-ending return -preload 200MB -rate 10 -peak-rate 200 -range-write-limit 20`.
+Deleted objects left after 91 s, added machines reached half of the mean fill after 58 s, and `maintenance` approved all 32 machines within 14 s each, with six live voters.
+The busiest cell **missed** its limit of 40% by less than a point, in a peak of only 10 s. No PUT failed in the 75 days of the outage, but the latency objective was **missed** on many.
+The return saturated the four cores: 14 of 103 PUTs failed in its first 10 s, and 460 extents still awaited re-encoding after 190 s. The run was ended there, so **its history was not checked**.
