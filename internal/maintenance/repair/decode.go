@@ -93,12 +93,14 @@ func (r *rebuild) findCongestedSlots() (congested erasure.SlotSet) {
 }
 
 // countConcurrentWindows divides the node's windows among its rebuilds, because those of the weakest and of the last extents are few.
+// It keeps one fetch within half a time slice at the last one's rate, so that a slow rebuild still yields and reports its progress.
 func (r *rebuild) countConcurrentWindows() int {
-	if !r.canStoreSums() && r.sources != r.geometry.LocalSources(r.slot) {
+	if r.fetchTime.IsZero() || !r.canStoreSums() && r.sources != r.geometry.LocalSources(r.slot) {
 		return 1
 	}
 	rebuildCount := max(maxRebuilds-r.service.rebuildLimit.countFree(), 1)
-	return min(max(nodeWindowCount/rebuildCount/(1+len(r.secondaries)), 1), maxConcurrentWindows)
+	timelyCount := int(time.Duration(r.fetchedWindowCount) * timeSlice / 2 / max(time.Since(r.fetchTime), time.Millisecond))
+	return max(min(nodeWindowCount/rebuildCount/(1+len(r.secondaries)), timelyCount, 2*r.fetchedWindowCount, maxConcurrentWindows), 1)
 }
 
 func (r *rebuild) canStoreSums() bool {
@@ -108,6 +110,7 @@ func (r *rebuild) canStoreSums() bool {
 // decodeWindows fills blocks from the triple or from partial sums, all windows at once, and replaces the sources that fail.
 func (r *rebuild) decodeWindows(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
 	outputs := slices.Collect(slices.Chunk(blocks, windowBlocks*drive.BlockSize))
+	r.fetchTime, r.fetchedWindowCount = time.Now(), len(outputs)
 	for ctx.Err() == nil {
 		if err := r.updateSources(); err != nil {
 			return nil, err
@@ -205,7 +208,7 @@ func (r *rebuild) recordLatencies(slots erasure.SlotSet, response *repairpb.Part
 	for slot, latencyMs := range response.GetReadLatenciesMs() {
 		latency := time.Duration(latencyMs) * time.Millisecond
 		if !response.FailedSlots().Contains(slot) {
-			latency /= time.Duration(r.decoded.windowCount)
+			latency /= time.Duration(r.fetchedWindowCount)
 		}
 		if slots.Contains(slot) {
 			r.service.latencies.recordLatency(r.DriveIds[slot], latency)

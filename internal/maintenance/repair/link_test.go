@@ -199,7 +199,7 @@ func TestExpiredSumIsRequestedAgain(t *testing.T) {
 		readCount := countShardReads(f.Nodes)
 		f.table.ReplaceSlot(1, 0, destination.Address().DriveID)
 		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
-		const expected = 2 * 2 * 2 // Two windows from two sources, twice.
+		const expected = 3 * 2 // Two windows from two sources, and the first again.
 		if readCount.Load() != expected {
 			f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
 		}

@@ -37,6 +37,9 @@ type rebuild struct {
 	sources, failedSources, suspectedSources erasure.SlotSet
 	secondaries                              []*secondaryShard
 	hasRelayFailed                           bool
+	// The start and the size of the last decodeWindows.
+	fetchTime          time.Time
+	fetchedWindowCount int
 
 	// pending holds verified units that start at pendingBlock and are not written yet.
 	pending      *buffer.Buffer

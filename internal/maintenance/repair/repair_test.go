@@ -303,7 +303,7 @@ func TestNewMaintainerStartsRebuildBeforeItsNextPoll(t *testing.T) {
 }
 
 func TestOnlyRebuildOfNodeDecodesSeveralWindowsAtOnce(t *testing.T) {
-	const roundTrip = 200 * time.Millisecond
+	const roundTrip = 100 * time.Millisecond
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 32)...)
 		time.Sleep(time.Minute) // The drives and links no longer expect clients.
