@@ -1,6 +1,6 @@
 # The seeks of a synced append
 
-The measurements here are of commit `261b4f9`, a development tree beside 0.4.0.
+The measurements here are of commit `261b4f9`, a development tree beside 0.4.0, except in the last section.
 
 **Decision.** The write path is unchanged. Throttled drives can charge the seeks of the filesystem's journal, which concurrent writes share.
 
@@ -60,3 +60,15 @@ With [local mirrors and earlier hedges](peer-health.md), the last scenario ran f
 | **Fixed at 45 ms**, commit `08446b4` | 100% | 97.47% | 174 |
 
 The fixed interval was chosen for starved machines, and ext4 again misses the objective in an outage with a rebuild.
+
+## In 0.5.0
+
+The counts were repeated through a node: 200 PUTs of 400 KB, one at a time, to a development cluster with one drive on each loop device. An append caused 3.2 writes and 2.1 flushes on ext4,
+and 2.1 and 2.1 on XFS. The model's runs are single, of 10 s, with the flags above and the fixed stripe interval. Cells are PUTs in time, then PUT and GET p99 in ms.
+
+| | XFS | ext4 |
+| --- | --- | --- |
+| All sites, doubled links | 100%; 153; 60 | 100%; 223; 78 |
+| A site down and seven drives rebuilding, from 2 s after the cut | 99.51%; 235; 84 | 98.95%; 251; 80 |
+
+ext4 still narrowly misses the objective in that outage. In the period of the cut itself, 87 and 89% were in time.

@@ -42,6 +42,20 @@ and the changes above were not measured one by one.
 
 With a site down, the lowest margin misses twice its share. These times include the 3 to 5 s in which nodes and control notice the stopped site.
 
+Three further runs of each case, without a comparison:
+
+| Case | Result |
+| --- | --- |
+| The site stops in mid-rebuild | 17, 12 and 16 MB/s; 2.5, 0.7 and 0.6% of the PUTs late; every object read back |
+| No clients, 2 of 117 drives that are 12 times slower than a hard disk | 12, 14 and 15 MB/s; 20, 32 and 34 from 10% to 90%. The destination of the largest slot allows 63 and 85 in the last two. |
+| 54+42 under load | The runs ended at their timeout of 65 s, without a result. |
+
+**The rebuild without clients misses 70% of its roofline.** These last 11 s, of which the first and last tenth take about two thirds; I did not divide that time further. The rebuild of an empty site
+in 84+60 read 2.01 bytes per byte and sent 2.00 between sites, against 5.0 and 1.75, in one run beside a light load.
+
+All these runs started each time slice with up to four windows. At a `repair_bytes_per_second` of 256 KiB, that kept the progress constant for 18 s. A slice now starts with one window, and doubles
+that while a fetch takes under half of the slice. The runs were not repeated with that change.
+
 ## Destinations
 
 After `site-lost`, the first replacement machine received 60% of the site's slots. Waiting for the others needs a timeout, and the same happens after it.
