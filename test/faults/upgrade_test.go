@@ -51,6 +51,7 @@ func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := startClusterWithExecutable(t, newScheduleSettings(), linkPath)
+	c.requireSuccess(os.Remove(c.Config.MasterKeyPath())) // The harness has written it, and the previous release would not.
 	newestVersion := release.SupportedVersions().Newest
 	c.waitUntil(recoveryTimeout, func() error { return c.checkClusterVersion(newestVersion - 1) })
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"hold_cluster_version": "true"}})

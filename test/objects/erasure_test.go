@@ -260,7 +260,7 @@ func (f *fixture) requireRecoveryExtentsToExpire(duration time.Duration) {
 		time.Sleep(time.Second)
 		requireError(f.t, cluster.VisitExtents(f.t.Context(), client, query, func(row *clusterpb.Extent) error {
 			if cluster.IsRecoveryExtent(row.Id) {
-				maxAge = max(maxAge, client.Now().Sub(time.UnixMilli(row.ErasedBeforeMs)))
+				maxAge = max(maxAge, client.Now().Sub(time.UnixMilli(max(row.ErasedBeforeMs, f.periodChangesMs[row.Id]))))
 			}
 			return nil
 		}), nil)
@@ -274,6 +274,15 @@ func (f *fixture) requireRecoveryExtentsToExpire(duration time.Duration) {
 // setErasurePeriod bypasses the validation, because a cluster keeps a shorter period that release 0.3.0 has accepted.
 func (f *fixture) setErasurePeriod(period time.Duration) {
 	f.changeHeader(func(header *clusterpb.Header) { header.Settings.ErasurePeriodMs = period.Milliseconds() })
+	client := f.Node(0).Control
+	f.periodChangesMs = map[uint64]int64{}
+	changeMs := client.Now().UnixMilli()
+	requireError(f.t, cluster.VisitExtents(f.t.Context(), client, cluster.ExtentQuery{GroupIDs: client.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
+		if row.IsSpare {
+			f.periodChangesMs[row.Id] = changeMs
+		}
+		return nil
+	}), nil)
 }
 
 // Requested checkpoints start 11 s after an extent is due, which is too late for this erasure_period.

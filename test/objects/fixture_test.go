@@ -37,6 +37,8 @@ type fixture struct {
 	hook atomic.Pointer[hook]
 	// isLossLogged is set once a node has logged that data is unrecoverable.
 	isLossLogged atomic.Bool
+	// periodChangesMs has the time of setErasurePeriod for each spare extent that the former period has backdated by 15 minutes.
+	periodChangesMs map[uint64]int64
 	// erasedWrappedKeys are those of the object of putErasedAndKeptObjects.
 	erasedWrappedKeys []string
 }
