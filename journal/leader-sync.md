@@ -134,3 +134,15 @@ A store now holds nothing while all peers of a site are dead. One run each of th
 | 27 gateways, 6,000 PUT/s | 39.7 to 37.7 | 33.0 to 29.8 | 2,210 to 3,180 |
 
 In the first row, neither p99 changed.
+
+## In 0.5.0
+
+The proof for an apply before the leader's sync assumed that a crash loses only a suffix of the WAL. A WAL that is changed under an open store can lose
+other parts. The apply is then still safe: its batch begins after the log write has returned, so the [ledger](replica-verification.md) requires that write, and a
+store that has only the later one does not open. The answer to the client rests on the syncs of five other voters.
+
+`BenchmarkCommit/limit=0 -rate 6000 -gateways 6`, on four shared cores and tmpfs, in three alternating pairs: 185, 163 and 162 µs per PUT before, and 168, 167 and 165 with
+the second goroutine and commit. That is about 2% without the disturbed first run. The gain for slow drives was not measured again.
+
+In that profile the apply workers have 47% of the samples. The memtable's skiplist has 16%, for the insert and for the lookup of each key, allocation 13%, system calls 9%, and the
+check for unknown fields 7%. The event loop has 6%, and the log writer and the WAL 7%. Nothing was changed for these.

@@ -1,7 +1,7 @@
 // Package replication runs many Raft groups on one Pebble store.
 //
 // One goroutine, the event loop, owns every RawNode and all mutable replica state. It hands log
-// writes of all groups to one log writer, which syncs them together, and committed commands to a
+// writes of all groups to one log writer and its syncer, which batch them, and committed commands to a
 // few apply workers. Everything that it sends to a peer in one iteration is one envelope.
 //
 // Raft's clock is unused. Stores exchange liveness heartbeats; a follower trusts its leader for as
@@ -16,7 +16,7 @@
 //  1. The key spans of a store's replicas never overlap, and a store has one replica of a group.
 //     A replica is created whole: by bootstrap, by a split, or from a snapshot.
 //  2. A view's rows belong to the view's descriptor.
-//  3. Nothing is acknowledged before it is synced, and nothing at all after a failed write.
+//  3. No entry or vote is acknowledged before it is synced, and nothing at all after a failed write.
 //  4. A replica that may have lost state, because it was loaded from disk, created from a snapshot
 //     or split from such a replica, takes no part in Raft until it has polled its peers' terms, and
 //     is unconfirmed until it applies an entry proposed later. See package election.

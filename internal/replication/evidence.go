@@ -22,7 +22,7 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 // evidence is the state of the protocol by which a restarted store proves that it was not rolled back.
 // Except for its atomic and constant fields, it belongs to the event loop. See journal/rollback-evidence.md.
 //
-// Every log sync increments the store's sync counter in the same batch, and an idle store syncs once a
+// Every log sync increments the store's sync counter with the same write, and an idle store syncs once a
 // second. Witnesses, which are the store's peers and the node's data drives, remember the last value
 // that was durable. Each run counts in a row of its own, so a restored store cannot reach a witnessed
 // counter by running again, and a witness keeps a counter of an earlier run until the store releases it.
@@ -43,7 +43,7 @@ type evidence struct {
 	runNumber uint64
 	// initialAbandonmentRunID is state.AbandonmentRunId at the start of this run.
 	initialAbandonmentRunID uint64
-	// syncCount is the last count of this run that is durable. Only the log writer changes it.
+	// syncCount is the last count of this run that is durable. Only the log syncer changes it.
 	syncCount atomic.Uint64
 	isProved  atomic.Bool
 
@@ -101,7 +101,7 @@ func (w *witness) startRun() error {
 	isNewStore := e.runNumber == 1 && !h.groups.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
 	h.pins.pinSets = newWitnessPins(e.state.PinnedWitnesses)
-	return w.commitWithCounter(h.store.NewBatch(nil))
+	return w.syncWithCounter()
 }
 
 func (g *groupLoader) hasAnyReplicaState() bool {
@@ -127,8 +127,9 @@ func (w *witness) makeSyncCounter() *pb.SyncCounter {
 	}
 }
 
-// commitWithCounter syncs batch together with the next sync counter.
-func (w *witness) commitWithCounter(batch *Batch) error {
+// syncWithCounter makes all earlier commits durable together with the next sync counter.
+func (w *witness) syncWithCounter() error {
+	batch := w.host.store.NewBatch(nil)
 	counter := w.makeSyncCounter()
 	counter.SyncCount++
 	batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindOwnCounter, counter.RunNumber), counter)

@@ -4,6 +4,7 @@ import "github.com/tristore/tristore/internal/fault"
 
 // The steps at which a test can crash or pause a host.
 const (
+	PointLogBeforeStore        fault.Point = "replication.log_before_store"
 	PointLogBeforeSync         fault.Point = "replication.log_before_sync"
 	PointLogAfterSync          fault.Point = "replication.log_after_sync"
 	PointSplitBeforeApply      fault.Point = "replication.split_before_apply"
@@ -14,6 +15,6 @@ const (
 
 // FaultPoints lists the package's fault points.
 var FaultPoints = []fault.Point{
-	PointLogBeforeSync, PointLogAfterSync, PointSplitBeforeApply, PointSplitAfterApply,
+	PointLogBeforeStore, PointLogBeforeSync, PointLogAfterSync, PointSplitBeforeApply, PointSplitAfterApply,
 	PointSnapshotBeforeInstall, PointSnapshotAfterInstall,
 }

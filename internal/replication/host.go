@@ -118,6 +118,7 @@ func Open(config Config) (*Host, error) {
 		h.goroutines.Go(func() { h.applyPool.runApplyWorker(queue) })
 	}
 	h.goroutines.Go(h.logWriter.runLogWriter)
+	h.goroutines.Go(h.logWriter.runLogSyncer)
 	h.goroutines.Go(h.logWriter.monitorSyncs)
 	h.goroutines.Go(h.witness.checkDriveCounters)
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
@@ -141,7 +142,7 @@ func (h *Host) connectComponents() {
 	h.sender = envelopeSender{host: h}
 	h.loop = eventLoop{host: h}
 	h.failover = failoverDetector{host: h, pingTimer: time.NewTimer(liveness.PingTickInterval), urgentReplicas: map[*replica]struct{}{}}
-	h.logWriter = logWriter{host: h, logQueue: newWorkQueue[logWrite]()}
+	h.logWriter = logWriter{host: h, logQueue: newWorkQueue[logWrite](), syncQueue: newWorkQueue[logWrite]()}
 	h.router = messageRouter{host: h}
 	h.peerTable = peerTable{host: h, peers: map[uint32]*peer{}}
 	h.receiver = snapshotReceiver{host: h, snapshotSessions: map[uint64]*snapshotSession{}}

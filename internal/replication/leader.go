@@ -31,6 +31,7 @@ type leaderState struct {
 	needsNewTerm      bool
 	isReconfiguring   bool
 	unconfirmedNonces map[uint64]uint64
+	unstoredAppends   []unstoredAppend
 }
 
 type followerState struct {

@@ -43,18 +43,26 @@ type logWrite struct {
 
 func (w logWrite) needsSync() bool { return w.hardState.Term != 0 }
 
+func (w logWrite) hasEvidenceState() bool { return w.evidence != nil && w.evidence.state != nil }
+
 func (r *replica) submitWrite(write logWrite) {
 	write.replica = r
 	r.pendingWriteCount++
+	r.submittedWriteCount++
 	r.host.logWriter.logWrites = append(r.host.logWriter.logWrites, write)
 }
 
 // logWriter makes the log writes of all groups durable, and measures the store's syncs.
+//
+// A write is first stored, which orders it in Pebble's WAL before all later commits, and then synced by another
+// goroutine. Its responses wait for the sync. A leader may apply a stored entry that a quorum of other voters has
+// synced: a crash loses only a suffix of the WAL, so it cannot keep the applied rows and lose the entry. A store
+// that has lost any other part fails the check of its ledger. See journal/leader-sync.md.
 type logWriter struct {
 	// hasUrgentWrite is set if the queued writes must not wait for the next round.
 	hasUrgentWrite       bool
 	host                 *Host
-	logQueue             *workQueue[logWrite]
+	logQueue, syncQueue  *workQueue[logWrite]
 	logWrites            []logWrite
 	pendingLogWriteCount int
 	logStallTicks        int
@@ -62,27 +70,40 @@ type logWriter struct {
 	lastSyncTick         uint64
 }
 
-// runLogWriter commits the queued writes of all groups with one sync. While it waits for the disk,
-// the event loop continues and the next writes accumulate.
+// runLogWriter stores the queued writes of all groups in one batch, and passes them to runLogSyncer.
 func (w *logWriter) runLogWriter() {
-	h := w.host
+	defer w.syncQueue.close()
 	for writes := w.logQueue.takeAll(); len(writes) > 0; writes = w.logQueue.takeAll() {
+		if w.host.ctx.Err() != nil || w.storeLogWrites(writes) != nil {
+			continue
+		}
+		for i := range writes {
+			if r := writes[i].replica; r != nil {
+				r.storedWriteCount.Add(1)
+			}
+		}
+		w.syncQueue.push(writes...)
+	}
+}
+
+// runLogSyncer completes all stored writes with one sync. While it waits for the disk, the next ones accumulate.
+func (w *logWriter) runLogSyncer() {
+	h := w.host
+	for writes := w.syncQueue.takeAll(); len(writes) > 0; writes = w.syncQueue.takeAll() {
 		startTime := time.Now()
-		if h.ctx.Err() == nil && w.commitLogWrites(writes) == nil {
+		if h.ctx.Err() == nil && w.syncLogWrites(writes) == nil {
 			duration := time.Since(startTime)
 			h.inbox.postTask(func() { w.completeLogWrites(writes, duration) })
 		}
 	}
 }
 
-func (w *logWriter) commitLogWrites(writes []logWrite) error {
+func (w *logWriter) storeLogWrites(writes []logWrite) error {
 	h := w.host
 	batch := h.store.NewBatch(nil)
-	needsEvidenceSync := false
 	for i := range writes {
 		if evidence := writes[i].evidence; evidence != nil {
 			evidence.addRows(batch)
-			needsEvidenceSync = needsEvidenceSync || evidence.state != nil
 		}
 		if writes[i].replica == nil {
 			continue
@@ -104,15 +125,21 @@ func (w *logWriter) commitLogWrites(writes []logWrite) error {
 			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixHardState), write.hardState.Encode())
 		}
 	}
+	h.config.FaultHook.Reach(PointLogBeforeStore)
+	return h.store.Commit(batch, pebble.NoSync)
+}
+
+func (w *logWriter) syncLogWrites(writes []logWrite) error {
+	h := w.host
 	if !slices.ContainsFunc(writes, logWrite.needsSync) {
-		if needsEvidenceSync {
-			return h.witness.commitWithCounter(batch)
+		if slices.ContainsFunc(writes, logWrite.hasEvidenceState) {
+			return h.witness.syncWithCounter()
 		}
-		return h.store.Commit(batch, pebble.NoSync)
+		return nil
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
 	startTime := time.Now()
-	err := h.witness.commitWithCounter(batch)
+	err := h.witness.syncWithCounter()
 	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
 	h.config.FaultHook.Reach(PointLogAfterSync)
 	return err
@@ -176,4 +203,30 @@ func (r *replica) truncateLog(index uint64) {
 		write.termHistory = r.log.TermHistory
 	}
 	r.submitWrite(write)
+}
+
+// unstoredAppend holds the response that lets Raft apply the entries of a replica's log write number writeCount.
+type unstoredAppend struct {
+	writeCount uint64
+	response   *raftpb.Message
+}
+
+// awaitStoredEntries takes the responses of the last submitted write. It leaves out the leader's own
+// acknowledgment, which counts towards the quorum and therefore waits for the sync.
+func (l *leaderState) awaitStoredEntries(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			l.unstoredAppends = append(l.unstoredAppends, unstoredAppend{l.replica.submittedWriteCount, response})
+		}
+	}
+}
+
+// releaseStoredEntries lets a leader apply its stored entries once they are committed, without waiting for
+// its own sync. Raft ignores the same responses when that sync delivers them again.
+func (l *leaderState) releaseStoredEntries() {
+	r := l.replica
+	for len(l.unstoredAppends) > 0 && l.unstoredAppends[0].writeCount <= r.storedWriteCount.Load() {
+		_ = r.node.Step(l.unstoredAppends[0].response) // A local message has no error.
+		l.unstoredAppends = slices.Delete(l.unstoredAppends, 0, 1)
+	}
 }

@@ -59,6 +59,9 @@ func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, 
 			hardState: r.hardState, entries: message.Entries, responses: message.Responses,
 			deleteAfter: r.log.LastIndex(), deleteThrough: previousLastIndex,
 		})
+		if r.leader != nil {
+			r.leader.awaitStoredEntries(message.Responses)
+		}
 		if r.committer.isSubscribed() {
 			r.host.logWriter.hasUrgentWrite = true
 		}

@@ -66,6 +66,9 @@ type replica struct {
 	isDiverged bool
 
 	pendingWriteCount int
+	// The log writer has stored the first storedWriteCount of submittedWriteCount log writes, perhaps without a sync.
+	submittedWriteCount uint64
+	storedWriteCount    atomic.Uint64
 	// replicatedIndex is an index that all replicas have reached, according to the leader.
 	replicatedIndex uint64
 
@@ -191,6 +194,9 @@ func (r *replica) wake() {
 
 // processInput does all the work that the replica's recent input has made possible.
 func (r *replica) processInput() {
+	if r.leader != nil {
+		r.leader.releaseStoredEntries()
+	}
 	r.drainReady()
 	r.requests.dispatchRequests()
 	r.drainReady()

@@ -100,3 +100,42 @@ func TestLeaderWithAModeratelySlowDiskHandsOffWithinItsSite(t *testing.T) {
 		requireEqual(t, "leader", c.FindLeader(rootGroupID), 7)
 	})
 }
+
+func TestCommitDoesNotWaitForTheSyncOfItsLeader(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "a")
+		resume := c.pauseAt(replication.PointLogBeforeSync, 1)
+		for _, value := range []string{"b", "c"} {
+			requireWithin(t, 3*siteRoundTrip, func() { c.put("key", value) })
+		}
+		requireEqual(t, "leader", c.FindLeader(rootGroupID), 1)
+		// A power loss keeps none, some or all of the leader's unsynced entries and applied rows.
+		c.Transport(1).Close()
+		disk := c.CopyDisk(1)
+		resume()
+		c.ReplaceDisk(1, disk)
+		c.Start(1)
+		c.requireValue("key", "c")
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+// An entry that is not stored must not be applied. With five live voters, the quorum includes the leader's sync.
+func TestCommitWaitsForTheLogWriteOfItsLeader(t *testing.T) {
+	for point, crashedIDs := range map[fault.Point][]uint32{replication.PointLogBeforeStore: nil, replication.PointLogBeforeSync: {6, 7, 8, 9}} {
+		t.Run(string(point), func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				c.Crash(crashedIDs...)
+				c.put("key", "a")
+				resume := c.pauseAt(point, 1)
+				results := make(chan error, 1)
+				c.Host(1).ProposeAsync(rootGroupID, []byte("key=b"), func(_ any, err error) { results <- err })
+				time.Sleep(10 * siteRoundTrip)
+				resultCount := len(results)
+				resume()
+				requireEqual(t, "results during the pause", resultCount, 0)
+				requireNoError(t, <-results)
+			})
+		})
+	}
+}
