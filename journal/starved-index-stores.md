@@ -129,3 +129,9 @@ Writes wait for a starved leader until it has stalled about three times, so rare
 Counting up to 32 ms of each stall removed about a third of them, but was not tested for needless elections. Only a commit without the leader would remove the rest.
 
 With a site down, a quorum needs five of six stores, so one of two starved stores is in every commit and read.
+
+## In 0.5.0
+
+The detector took the acknowledgments of congested followers for stalls; [Overloads of the Raft path](raft-overload.md) has the correction. With it, the hedged reads,
+[follower commits](follower-commit.md) and the apply before the leader's sync, three runs of the model of "The first version" had a Put p99 of 94, 101 and 95 ms, a Get p99 of 69, 71 and 71 ms,
+and 11 or 12 elections. That model is `internal/index/starvation_test.go` of 261b4f9. It is not in the suite, because its limits are too close to those figures.
