@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	gatewaysPerSite   = 2
 	indexNodesPerSite = 3
 
 	// The bandwidths are bytes per second in both directions together. That of a gateway excludes its clients.
@@ -55,7 +54,7 @@ func newFixture(t *testing.T, storage storageLayout) *fixture {
 	storage.nodesPerSite = cmp.Or(*storageNodeCount, storage.nodesPerSite)
 	storage.drivesPerNode = cmp.Or(*drivesPerNode, storage.drivesPerNode)
 	options := testcluster.Options{
-		Seed: *seed, NodesPerSite: gatewaysPerSite + indexNodesPerSite + storage.nodesPerSite, DrivesPerNode: storage.drivesPerNode,
+		Seed: *seed, NodesPerSite: *gatewaysPerSite + indexNodesPerSite + storage.nodesPerSite, DrivesPerNode: storage.drivesPerNode,
 		Settings: map[string]string{"group_width": fmt.Sprint(*groupWidth)},
 		SiteRTT:  *siteRTT, LogLevel: slog.LevelError, ModifyConfig: assignRoles,
 		ModifyEnvironment: func(_ int, environment *node.Environment) {
@@ -73,8 +72,12 @@ func newFixture(t *testing.T, storage storageLayout) *fixture {
 	random := rand.New(rand.NewPCG(*seed, 2))
 	f.setBandwidth(gatewayBandwidth, f.ListNodeIDs(f.listRole(config.RoleGateway)...)...)
 	f.setBandwidth(indexBandwidth, f.ListNodeIDs(f.listRole(config.RoleIndex)...)...)
-	for _, nodeID := range f.ListNodeIDs(f.listRole(config.RoleStorage)...) {
-		f.setBandwidth(storage.minBandwidth+random.Int64N(storage.maxBandwidth-storage.minBandwidth), nodeID)
+	for index, nodeID := range f.ListNodeIDs(f.listRole(config.RoleStorage)...) {
+		bandwidth := float64(storage.minBandwidth+random.Int64N(storage.maxBandwidth-storage.minBandwidth)) * *storageFactor
+		if float64(index/cluster.SiteCount+1) <= *slowShare*float64(storage.nodesPerSite) {
+			bandwidth *= *slowFactor
+		}
+		f.setBandwidth(int64(bandwidth), nodeID)
 	}
 	if *messageCost > 0 {
 		f.chargeStorageMessages()
@@ -114,7 +117,7 @@ func (f *fixture) losePackets(random *rand.Rand) {
 
 func assignRoles(file *config.Cluster) {
 	file.MemoryLimit = 2 << 30
-	harness.SeparateRoles(file, gatewaysPerSite, indexNodesPerSite)
+	harness.SeparateRoles(file, *gatewaysPerSite, indexNodesPerSite)
 }
 
 func (f *fixture) listRole(role config.Role) []int {
