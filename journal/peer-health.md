@@ -186,3 +186,22 @@ every late PUT was in the first two seconds, before the leader had found itself 
 On 15 machines per site they had 98.1 and 98.4%. Only a code with more parity, or writing a late stripe again in another group, would help; neither was built.
 
 Behind HAProxy, with one of 12 gateways starved too, the first version had 99.15% in time and a GET p99 of 111 ms, in one run on a busy machine.
+
+## Machines that lack throughput (0.5.0)
+
+At [full size](where-the-time-goes.md), a tenth of the storage machines had standing queues for minutes. Such machines are late all at once, but the stall risk only considered one or two of them.
+A 9+15 stripe with three in one site therefore had no risk, and its writer stayed. All slow nodes together now count as the lowest risk.
+
+`-run Starved -starved-seconds 10 -index-share 0 -storage-share 0 -storage-nodes 40 -drives-per-node 4 -gateways 4 -total-rate 1200 -storage-factor 0.2 -slow-share 0.1 -slow-factor 0.25 -site-down`, seeds 1 to 3.
+The percentages omit the failed requests, whose counts include the warm-up.
+
+| Rule | In time, % | Failed requests |
+| --- | --- | --- |
+| One or two slow nodes | 92.06; 98.83; 100.00 | 194; 0; 0 |
+| **Also all of them together** | 98.59; 100.00; 99.37 | 0; 0; 0 |
+| That, and a node that is 60 ms later than its peers is slow even in a busy site | 99.22; 99.86; 100.00 | 0; 54; 130 |
+
+The runs are not deterministic. Two more of the second rule had 99.87% with failures, and 100.00% without. So it is no cure: a writer needs seconds to find another group, and its link window meanwhile
+follows the slow machines. The allocator does not know them, so nothing bounds the number of writers that share one.
+
+With all sites up, half of that bandwidth and `-slow-factor` 1, 0.3 and 0.17, every PUT was in time under the first rule, with a p99 of 137, 157 and 169 ms. GET p99 was 62, 182 and 105 ms.

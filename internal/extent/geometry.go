@@ -18,17 +18,21 @@ const (
 	NoSpacePenalty     = UnwritablePenalty + 1
 )
 
-// computeStallRisk returns 2 if the stall of one slow node can delay a stripe in the available slots, 1 if that
-// takes two slow nodes, and otherwise 0.
-func computeStallRisk(geometry erasure.Geometry, available erasure.SlotSet, slowNodes []erasure.SlotSet) (risk int) {
-	for index, first := range slowNodes {
+// computeStallRisk returns 3 if the stall of one slow node can delay a stripe in the available slots, 2 if that
+// takes two slow nodes, 1 if it takes more, and otherwise 0. Machines that lack throughput are late all at once.
+func computeStallRisk(geometry erasure.Geometry, available erasure.SlotSet, health peerhealth.Assessment) (risk int) {
+	if health.Slow.IsEmpty() || geometry.CanAcknowledge(available.Subtract(health.Slow)) {
+		return 0
+	}
+	risk = 1
+	for index, first := range health.SlowNodes {
 		remaining := available.Subtract(first)
 		if !geometry.CanAcknowledge(remaining) {
-			return 2
+			return 3
 		}
-		for _, second := range slowNodes[:index] {
-			if risk == 0 && !geometry.CanAcknowledge(remaining.Subtract(second)) {
-				risk = 1
+		for _, second := range health.SlowNodes[:index] {
+			if risk == 1 && !geometry.CanAcknowledge(remaining.Subtract(second)) {
+				risk = 2
 			}
 		}
 	}
@@ -41,7 +45,7 @@ func ComputePenalty(geometry erasure.Geometry, health peerhealth.Assessment) int
 	if !geometry.CanAcknowledge(available) {
 		return UnwritablePenalty
 	}
-	penalty := skippedSlotPenalty*geometry.Slots().Subtract(available).Count() + computeStallRisk(geometry, available, health.SlowNodes)
+	penalty := skippedSlotPenalty*geometry.Slots().Subtract(available).Count() + computeStallRisk(geometry, available, health)
 	if _, excluded := geometry.ExcludedSite(); excluded {
 		penalty += TwoSitePenalty
 	}

@@ -61,6 +61,21 @@ func TestWriterLeavesAGroupWithSlowNodes(t *testing.T) {
 	})
 }
 
+func TestWriterLeavesAGroupWithThreeSlowNodesInASite(t *testing.T) {
+	runWithCluster(t, 36, 3, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		f.writeRecordsFor(writer, time.Second)
+		slowExtentID := f.writeRecords(writer, 1000)[0].Locator.ExtentId
+		delays := map[uint32]time.Duration{}
+		for _, slot := range []int{1, 4, 7} {
+			delays[f.FindNode(slowExtentID, slot).ID] = slowNodeDelay
+		}
+		f.setLatency(delays)
+		f.writeRecordsFor(writer, 4*time.Second)
+		f.writeRecordWithin(writer, 1000, oneRoundTrip)
+	})
+}
+
 func TestWritersDoNotAllChooseTheFewGroupsWithoutSlowNodes(t *testing.T) {
 	const skippedSlot, unwritable = 4, extent.UnwritablePenalty
 	for _, test := range []struct {
