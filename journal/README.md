@@ -304,6 +304,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Scheduling a node's link](link-scheduler.md)
 - [Units and packets per PUT](units-per-put.md)
 - [Slow storage machines](peer-health.md)
+- [The stripe interval](stripe-interval.md)
 - [An overload of the links that did not end](link-overload.md)
 - [A slow site was worse than a dead one](slow-sites.md)
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)

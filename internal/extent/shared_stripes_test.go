@@ -14,7 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/writer"
 )
 
-// startPhotoUploads uploads 100 KB every 3 ms for duration. The returned function waits for the uploads.
+// startPhotoUploads uploads 250 KB every 3 ms for duration. The returned function waits for the uploads.
 func (f *fixture) startPhotoUploads(target *writer.Writer, duration time.Duration) (wait func()) {
 	const uploadInterval, commitLatency = 3 * time.Millisecond, 50 * time.Millisecond
 	var uploads sync.WaitGroup
@@ -23,7 +23,7 @@ func (f *fixture) startPhotoUploads(target *writer.Writer, duration time.Duratio
 			time.Sleep(delay)
 			upload := target.NewUpload()
 			defer upload.Release()
-			if _, err := f.startWrite(upload, 100_000)(); err != nil {
+			if _, err := f.startWrite(upload, 250_000)(); err != nil {
 				f.t.Errorf("upload after %v: %v", delay, err)
 			}
 			time.Sleep(commitLatency)

@@ -77,7 +77,7 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			uploads.Go(func() {
 				defer upload.Release()
 				record, err := wait()
-				if elapsed := time.Since(start); err != nil || elapsed > maxStripeInterval+oneRoundTrip {
+				if elapsed := time.Since(start); err != nil || elapsed > minStripeInterval+oneRoundTrip {
 					t.Errorf("record %d returned %v after %v", index, err, elapsed)
 				}
 				stripeBlocks[index] = record.Locator.GetStripeBlock()
@@ -86,8 +86,8 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		uploads.Wait()
-		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 50 {
-			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 50", stripeCount)
+		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 56 { // One in 20 ms, and the first ones.
+			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 56", stripeCount)
 		}
 		time.Sleep(time.Second)
 		for range 3 {

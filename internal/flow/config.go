@@ -48,6 +48,10 @@ type StripeConfig struct {
 	// The interval between small stripes is BaseLatencyFactor times the latency on idle drives, at most MaxInterval.
 	BaseLatencyFactor int
 	MaxInterval       time.Duration
+	// It is also at most the largest of MinInterval, QueueDelayFactor times the mean queue delay of stripes, and
+	// DriveTimeFactor times their mean time at a drive.
+	MinInterval                       time.Duration
+	QueueDelayFactor, DriveTimeFactor int
 	// At ReferenceWidth, a small stripe closes early when it holds half of the uploads.
 	ReferenceWidth int
 	// ConcurrencyPeriod is the time over which the peak number of uploads is taken.
@@ -121,7 +125,7 @@ func DefaultConfig() Config {
 		IndexRange:  Resource{Name: "index_range", Refusal: ErrRangeOverloaded, TargetDelay: 40 * ms, DrainTime: 600 * ms, MinRate: 2},
 
 		Stripes: StripeConfig{
-			BaseLatencyFactor: 3, MaxInterval: 45 * ms,
+			BaseLatencyFactor: 3, MaxInterval: 45 * ms, MinInterval: 20 * ms, QueueDelayFactor: 5, DriveTimeFactor: 6,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5,
 			FillPercent: 200, MaxFillQueueDelay: 30 * ms, BulkIntervals: 2, MaxFillIntervals: 12, MaxFillQueueBytes: 32 << 20,
 			BurstBytes: 1 << 20, BurstsPerInterval: 16,

@@ -10,7 +10,8 @@ const averagedStripeCount = 16
 
 // StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
 //
-// Every stripe costs a request and a sync on each drive, so small stripes are spaced by a fixed interval.
+// Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval.
+// It is short while processors, links and drives answer without a queue, and drives need no seeks (journal/stripe-interval.md).
 // A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
 // await their response are not kept waiting for each other.
@@ -28,6 +29,9 @@ type StripeBatcher struct {
 	averageBytes  int       // Of the payload of a stripe.
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
+	// Of the slowest unit that a stripe waits for.
+	baseSyncTime, averageSyncTime time.Duration
+	averageDriveTime              time.Duration
 }
 
 // StripeQueue describes the records that wait for a stripe.
@@ -94,7 +98,9 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 }
 
 func (b *StripeBatcher) computeInterval() time.Duration {
-	return min(time.Duration(b.config.BaseLatencyFactor)*b.baseLatency, b.config.MaxInterval)
+	config := &b.config
+	affordableInterval := max(time.Duration(config.QueueDelayFactor)*(b.averageSyncTime-b.baseSyncTime), time.Duration(config.DriveTimeFactor)*b.averageDriveTime, config.MinInterval)
+	return min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, affordableInterval, config.MaxInterval)
 }
 
 // FillLimit returns the payload up to which bulk records fill a small stripe. It is zero while small stripes
@@ -141,12 +147,26 @@ func (b *StripeBatcher) RecordFinish(payloadBytes int) {
 	b.inFlightBytes -= payloadBytes
 }
 
-// RecordLatency reports the time from closing a stripe to its acknowledgment.
-func (b *StripeBatcher) RecordLatency(latency time.Duration) {
-	b.averageLatency = UpdateAverage(b.averageLatency, latency)
-	if b.baseLatency == 0 || latency < b.baseLatency {
-		b.baseLatency = latency
-	} else {
-		b.baseLatency += (latency - b.baseLatency) / baseLatencyDrift
+// StripeTimes are the durations of an acknowledged stripe.
+type StripeTimes struct {
+	// Latency begins when it closed. SyncTime is that of its slowest synced unit, from the append to the response.
+	Latency, SyncTime time.Duration
+	// DriveTime is the mean time of its units at their drives.
+	DriveTime time.Duration
+}
+
+// RecordTimes accounts for an acknowledged stripe.
+func (b *StripeBatcher) RecordTimes(times StripeTimes) {
+	b.averageLatency = UpdateAverage(b.averageLatency, times.Latency)
+	b.baseLatency = updateBase(b.baseLatency, times.Latency)
+	b.averageSyncTime = UpdateAverage(b.averageSyncTime, times.SyncTime)
+	b.baseSyncTime = updateBase(b.baseSyncTime, times.SyncTime)
+	b.averageDriveTime = UpdateAverage(b.averageDriveTime, times.DriveTime)
+}
+
+func updateBase(base, sample time.Duration) time.Duration {
+	if base == 0 || sample < base {
+		return sample
 	}
+	return base + (sample-base)/baseLatencyDrift
 }

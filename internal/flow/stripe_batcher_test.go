@@ -8,23 +8,32 @@ import (
 // runStripes returns a small stream's batcher after 20 s of stripes that take stripeLatency.
 func runStripes(stripeLatency time.Duration) *StripeBatcher {
 	batcher := newTestPolicy().NewStripeBatcher(false)
-	batcher.RecordLatency(25 * time.Millisecond)
+	batcher.RecordTimes(StripeTimes{Latency: 25 * time.Millisecond, SyncTime: 25 * time.Millisecond})
 	now := time.Now()
 	for range 200 {
 		now = now.Add(100 * time.Millisecond)
-		batcher.RecordLatency(stripeLatency)
+		batcher.RecordTimes(StripeTimes{Latency: stripeLatency, SyncTime: stripeLatency})
 		batcher.RecordClose(now, 36, 0)
 	}
 	return batcher
 }
 
-func TestStripeIntervalDoesNotGrowWithTheQueueDelay(t *testing.T) {
+func TestStripeIntervalGrowsWithTheQueueDelay(t *testing.T) {
 	const ms = time.Millisecond
-	for stripeLatency, expected := range map[time.Duration]time.Duration{25 * ms: 45 * ms, 200 * ms: 45 * ms} {
+	for stripeLatency, expected := range map[time.Duration]time.Duration{25 * ms: 20 * ms, 33 * ms: 33 * ms, 200 * ms: 45 * ms} {
 		batcher := runStripes(stripeLatency)
-		if actual := batcher.ComputeDelay(batcher.closeTime, StripeQueue{RecordCount: 1}, 100); actual != expected {
+		if actual := batcher.ComputeDelay(batcher.closeTime, StripeQueue{RecordCount: 1}, 100); actual.Round(ms) != expected {
 			t.Errorf("stripe latency %v: interval is %v, expected %v", stripeLatency, actual, expected)
 		}
+	}
+}
+
+func TestDrivesThatSeekGetTheLongestInterval(t *testing.T) {
+	const ms = time.Millisecond
+	batcher := newTestPolicy().NewStripeBatcher(false)
+	batcher.RecordTimes(StripeTimes{Latency: 28 * ms, SyncTime: 28 * ms, DriveTime: 8 * ms})
+	if actual := batcher.computeInterval(); actual != 45*ms {
+		t.Errorf("the interval is %v, expected 45ms", actual)
 	}
 }
 
@@ -50,7 +59,7 @@ func TestLargeRecordsWaitForSmallStripesThatCanCarryThem(t *testing.T) {
 		{false, 0, time.Hour, 540 * ms}, {true, 0, time.Hour, 90 * ms}, {true, 200 * ms, 30 * ms, 60 * ms}, {true, 540 * ms, 0, 0},
 	} {
 		batcher.RecordClose(now.Add(-test.sinceClose), 36, 0)
-		queue := StripeQueue{RecordCount: 1, OldestAppendTime: now.Add(-test.waitTime), IsFull: test.isFull, IsAwaited: true, Small: runStripes(25 * ms)}
+		queue := StripeQueue{RecordCount: 1, OldestAppendTime: now.Add(-test.waitTime), IsFull: test.isFull, IsAwaited: true, Small: runStripes(50 * ms)}
 		if actual := batcher.ComputeDelay(now, queue, 100); actual != test.expected {
 			t.Errorf("%+v: the records wait for %v", test, actual)
 		}
@@ -60,7 +69,7 @@ func TestLargeRecordsWaitForSmallStripesThatCanCarryThem(t *testing.T) {
 func TestBurstIntervalFollowsTheWaitUpToTheStripeInterval(t *testing.T) {
 	const ms = time.Millisecond
 	for waitTime, expected := range map[time.Duration]time.Duration{0: 0, 16 * ms: ms, time.Second: 45 * ms / 16} {
-		if actual := runStripes(25 * ms).ComputeBurstInterval(waitTime); actual != expected {
+		if actual := runStripes(50 * ms).ComputeBurstInterval(waitTime); actual != expected {
 			t.Errorf("wait of %v: burst interval is %v, expected %v", waitTime, actual, expected)
 		}
 	}
@@ -73,7 +82,7 @@ func TestOnlyALoneUploadWithFastStripesPrefersLatency(t *testing.T) {
 		expected    bool
 	}{{1, 2 * time.Millisecond, true}, {2, 2 * time.Millisecond, false}, {1, 22 * time.Millisecond, false}} {
 		batcher := newTestPolicy().NewStripeBatcher(false)
-		batcher.RecordLatency(test.latency)
+		batcher.RecordTimes(StripeTimes{Latency: test.latency})
 		if actual := batcher.PrefersLatency(test.uploadCount); actual != test.expected {
 			t.Errorf("%+v: PrefersLatency is %t", test, actual)
 		}

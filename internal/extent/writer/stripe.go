@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -49,8 +50,10 @@ type stripe struct {
 	sentTime, acknowledgmentTime time.Time
 
 	// Of the synced units: the longest time at a drive, and by site the shortest time in the network.
-	driveTime  time.Duration
-	roundTrips [erasure.SiteCount]time.Duration
+	driveTime      time.Duration
+	totalDriveTime time.Duration
+	syncTime       time.Duration // The longest from an append to its response.
+	roundTrips     [erasure.SiteCount]time.Duration
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -210,6 +213,8 @@ func (s *stripe) handleResponse(slot int, result unitResult) {
 	mayBeTrimmed := e.isSealing && result.syncedEnd > e.acknowledgedBlocks
 	if err == nil {
 		s.synced, s.driveTime = s.synced.With(slot), max(s.driveTime, result.driveTime)
+		s.totalDriveTime += result.driveTime
+		s.syncTime = max(s.syncTime, result.driveTime+result.networkTime)
 		roundTrip := &s.roundTrips[erasure.SlotSite(slot)]
 		*roundTrip = min(cmp.Or(*roundTrip, result.networkTime), result.networkTime)
 		e.syncedEnds[slot].Store(s.blocks.End)
@@ -264,7 +269,9 @@ func (s *stripe) acknowledgeLocked() {
 	s.acknowledgmentTime = now
 	e.acknowledgedBlocks = s.blocks.End
 	e.markMissingLocked(e.geometry.Slots().Subtract(s.synced.Union(s.pending)), s.blocks.Start)
-	e.stream.batcher.RecordLatency(now.Sub(s.closeTime))
+	e.stream.batcher.RecordTimes(flow.StripeTimes{
+		Latency: now.Sub(s.closeTime), SyncTime: s.syncTime, DriveTime: s.totalDriveTime / time.Duration(s.synced.Count()),
+	})
 	if !e.stream.isBulk { // The link's scheduler limits bulk stripes.
 		e.stream.linkWindow.RecordDelivery(s.inFlightBytes, max(now.Sub(s.closeTime)-s.driveTime, 0), slices.Max(s.roundTrips[:]))
 	}
