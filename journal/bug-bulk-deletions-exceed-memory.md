@@ -24,3 +24,9 @@ A request reserves 10 KiB per key from a pool of 1/16 of `memory_limit` before i
 ## Cost
 
 A gateway deletes at most 6,553 keys at a time per GiB of `memory_limit`.
+
+## The fix refused ordinary clients
+
+Of 200 requests from 30 clients with 1,000 keys each, 155 then got `SlowDown`: six fitted into the pool, and a pool refuses new requests once a wait has taken 250 ms.
+An entry with only a key now has no goroutine. All those of a request share one wait in the index client, and reserve 2 KiB each. A request also waits up to 5 s for the pool, whatever the
+earlier waits were. Entries with a version ID or a condition keep their goroutines, because each may need further steps for its lock. `TestThirtyConcurrentBulkDeletionsSucceed` covers this.

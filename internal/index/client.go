@@ -12,6 +12,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,14 +126,15 @@ func (c *Client) execute(ctx context.Context, operations ...*operation) error {
 	}
 	var err error
 	for _, op := range operations {
-		if !op.abandon() || err != nil {
+		if !op.abandon() {
 			continue
 		}
 		class := ErrUnavailable
 		if op.lastStatus == indexpb.Status_OVERLOADED {
 			class = ErrOverloaded
 		}
-		err = fmt.Errorf("%w: key %s: %w", class, indexkey.Format(op.key), cause)
+		op.failure = fmt.Errorf("%w: key %s: %w", class, indexkey.Format(op.key), cause)
+		err = cmp.Or(err, op.failure)
 	}
 	return err
 }
@@ -184,16 +186,26 @@ func (c *Client) executeCommand(ctx context.Context, mutation *indexpb.Mutation)
 
 // commitMutation runs mutation under a new identity.
 func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (*indexpb.Result, error) {
+	op := c.beginMutation(key, epoch, mutation)
+	return c.finishMutation(ctx, op, c.execute(ctx, op))
+}
+
+// beginMutation gives mutation a new identity, which finishMutation releases.
+func (c *Client) beginMutation(key Key, epoch uint64, mutation *indexpb.Mutation) *operation {
 	mutation.Key, mutation.Epoch, mutation.Sequence = key.encode(), epoch, c.sequences.acquire()
-	defer c.sequences.release(mutation.Sequence)
 	mutation.HasFinalTime = c.config.Source.Map().Supports(release.FinalTimes)
 	if mutation.HasFinalTime {
 		mutation.TimeEpoch = c.findTimeEpoch(mutation.ModifiedMs)
 	}
-	op := &operation{key: mutation.Key, mutation: mutation}
-	err := c.execute(ctx, op)
+	return &operation{key: mutation.Key, mutation: mutation}
+}
+
+// finishMutation takes the error of the execution of op, and repeats op while its bucket is closing.
+func (c *Client) finishMutation(ctx context.Context, op *operation, err error) (*indexpb.Result, error) {
+	mutation := op.mutation
+	defer c.sequences.release(mutation.Sequence)
 	for waitCount := 1; err == nil && op.result.Status == indexpb.Status_BUCKET_CLOSING; waitCount++ {
-		if err = c.waitForBucket(ctx, key.BucketID, op.result.Details.GetMarker(), waitCount); err == nil {
+		if err = c.waitForBucket(ctx, indexkey.BucketID(op.key), op.result.Details.GetMarker(), waitCount); err == nil {
 			err = c.execute(ctx, op)
 		}
 	}

@@ -78,6 +78,14 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 // modification time, it updates object.ModifiedMs.
 // It sets object.HasVersionId from the status, which is also stored for a repeated attempt.
 func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {
+	c.attachObject(mutation, object)
+	result, err := c.commitMutation(ctx, key, epoch, mutation)
+	updateObject(object, result)
+	return result, err
+}
+
+// attachObject makes object the row of mutation, without the fields that only a range sets.
+func (c *Client) attachObject(mutation *indexpb.Mutation, object *indexpb.Object) {
 	object.VersionNumber = 0
 	object.HasVersionId = false
 	object.FirstModifiedMs = 0
@@ -89,12 +97,14 @@ func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object
 	c.addLockArguments(mutation, object)
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
-	result, err := c.commitMutation(ctx, key, epoch, mutation)
+}
+
+// updateObject takes the result of the mutation that has object as its row, or nil.
+func updateObject(object *indexpb.Object, result *indexpb.Result) {
 	if raisedMs := result.GetDetails().GetModifiedMs(); raisedMs != 0 {
 		object.ModifiedMs = raisedMs
 	}
 	object.HasVersionId = result.GetStatus() == indexpb.Status_CREATED_VERSION
-	return result, err
 }
 
 func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (Released, error) {

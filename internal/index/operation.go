@@ -43,6 +43,7 @@ type operation struct {
 	isAmbiguous bool // An attempt has an unknown outcome.
 	lastStatus  indexpb.Status
 	result      *indexpb.Result
+	failure     error // Why execute has abandoned the operation.
 }
 
 // completion is what a caller waits on.

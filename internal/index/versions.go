@@ -28,8 +28,7 @@ func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) 
 // time, and is updated as the object of Put is.
 func (c *Client) PutDeleteMarker(ctx context.Context, key Key, epoch uint64, marker *indexpb.Object, conditions Conditions) (released Released, isCreated bool, err error) {
 	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: c.encodeConditions(conditions)})
-	status := result.GetStatus()
-	return result.GetReleased(), status == indexpb.Status_CREATED_VERSION || status == indexpb.Status_CREATED_NULL_VERSION, err
+	return result.GetReleased(), isVersionCreated(result), err
 }
 
 // DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound and ErrLocked.

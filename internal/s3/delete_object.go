@@ -2,9 +2,11 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
@@ -122,18 +124,38 @@ func (r *request) deleteObjects() error {
 // first one, or if the bucket is gone.
 // It logs on one goroutine, because the logger would make each of the others grow its stack and wait for a mutex.
 func (r *request) executeDeletes(entries []deleteEntry) (err error) {
-	memory, err := r.memory.deletions.Reserve(r.ctx, len(entries)*deletionBytesPerEntry, true)
+	size := len(entries) * deletionBytesPerEntry
+	for index := range entries {
+		if !r.isPlainDeletion(&entries[index]) {
+			size += goroutineBytes
+		}
+	}
+	// A queue of bulk deletions means that the gateway or the index is busy with them, so the request waits for its turn.
+	reserveContext, cancel := context.WithTimeout(r.ctx, deletionMemoryTimeout)
+	defer cancel()
+	memory, err := r.memory.deletions.Reserve(reserveContext, size, false)
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
 	finished := make(chan *deleteEntry, len(entries))
+	var plainEntries []*deleteEntry
+	var plainKeys []string
 	for index := range entries {
+		entry := &entries[index]
+		if r.isPlainDeletion(entry) {
+			plainEntries, plainKeys = append(plainEntries, entry), append(plainKeys, entry.key)
+			continue
+		}
 		go func() {
-			entry := &entries[index]
 			entry.err = r.deleteEntry(entry)
 			finished <- entry
 		}()
+	}
+	for index, result := range r.store.DeleteKeys(r.ctx, r.bucket.Id, plainKeys) {
+		entry := plainEntries[index]
+		entry.markerID, entry.err = result.MarkerID, result.Err
+		finished <- entry
 	}
 	for range entries {
 		entry := <-finished
@@ -143,6 +165,12 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 		}
 	}
 	return err
+}
+
+// isPlainDeletion reports whether entry has only a key, which the request may delete.
+func (r *request) isPlainDeletion(entry *deleteEntry) bool {
+	return !slices.ContainsFunc([]string{"VersionId", "ETag", "Size", "LastModifiedTime"}, entry.fields.hasChild) &&
+		validateKey(entry.key) == nil && allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite)
 }
 
 func estimateDeleteResponse(entries []deleteEntry) (size int) {

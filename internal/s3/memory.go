@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tristore/tristore/internal/flow"
@@ -16,8 +17,12 @@ const (
 	listEntryBytes = 384
 	// listReadBytesPerEntry covers an entry with the longest key in the index's response and in the page.
 	listReadBytesPerEntry = 2 * maxKeyBytes
-	// deletionBytesPerEntry covers the goroutine and the mutation of one entry of DeleteObjects.
-	deletionBytesPerEntry = 10 << 10
+	// deletionBytesPerEntry covers the mutation of one entry of DeleteObjects. An entry with a version ID or
+	// a condition also takes goroutineBytes.
+	deletionBytesPerEntry = 2 << 10
+	goroutineBytes        = 8 << 10
+	// deletionMemoryTimeout is how long DeleteObjects waits for earlier ones before it is refused.
+	deletionMemoryTimeout = 5 * time.Second
 )
 
 // documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads,
@@ -35,7 +40,7 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 		listResponses: flow.NewMemoryPool(memoryLimit / 16),
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
-		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*deletionBytesPerEntry)),
+		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*(deletionBytesPerEntry+goroutineBytes))),
 
 		lifecycleChanges: flow.NewMemoryPool(max(memoryLimit/1024, maxLifecycleBytes)),
 	}

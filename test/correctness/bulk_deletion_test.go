@@ -1,13 +1,16 @@
 package correctness
 
 import (
+	"fmt"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -15,7 +18,7 @@ func TestConcurrentBulkDeletionsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount, keyCount = 12, 1000
 		f := newFixture(t, testcluster.Options{Seed: 1})
-		document := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
+		document := "<Delete>" + strings.Repeat("<Object><Key>key</Key><VersionId>null</VersionId></Object>", keyCount) + "</Delete>"
 		initialCount := runtime.NumGoroutine()
 		responses := make(chan response, requestCount)
 		for range requestCount {
@@ -33,5 +36,30 @@ func TestConcurrentBulkDeletionsAreBounded(t *testing.T) {
 				t.Errorf("the response is %d %.300s, expected %d deletions or 503", actual.status, actual.body, keyCount)
 			}
 		}
+	})
+}
+
+// With distant sites, the requests wait for each other's commits for longer than other requests may wait for memory.
+func TestThirtyConcurrentBulkDeletionsSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, requestsPerClient, keyCount = 30, 2, 1000
+		f := newFixture(t, testcluster.Options{Seed: 1, SiteRTT: 200 * time.Millisecond, ModifyConfig: func(file *config.Cluster) {
+			file.MemoryLimit = 1 << 30 // The default.
+		}})
+		var clients sync.WaitGroup
+		for clientIndex := range clientCount {
+			var document strings.Builder
+			for keyIndex := range keyCount {
+				fmt.Fprintf(&document, "<Object><Key>%d/%d</Key></Object>", clientIndex, keyIndex)
+			}
+			clients.Go(func() {
+				for range requestsPerClient {
+					if actual := f.sendRequest(0, http.MethodPost, "?delete", "<Delete>"+document.String()+"</Delete>"); strings.Count(actual.body, "<Deleted>") != keyCount {
+						t.Errorf("the response is %d %.300s, expected %d deletions", actual.status, actual.body, keyCount)
+					}
+				}
+			})
+		}
+		clients.Wait()
 	})
 }
