@@ -28,5 +28,5 @@ A copy of a key onto itself has no such check: it stores no bytes, and its objec
 
 ## Cost
 
-One call to control for each completion, and up to 1 s without control. A completion can wait for the seal of a damaged extent, up to `extent_max_age`, and for a backfill after a site outage.
+One call to control for a completion with a part that is [over 2 s old](completion-latency.md), and up to 1 s without control. A completion can wait for the seal of a damaged extent, up to `extent_max_age`, and for a backfill after a site outage.
 If a drive of its extent fails just before that drive's site, it can wait for the whole outage, although its parts satisfy the rule.

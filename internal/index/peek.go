@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -96,4 +97,20 @@ func (c *Client) sendPeeks(nodeID uint32, peeks ...peek) {
 			}
 		}
 	})
+}
+
+// PeekParts returns the parts of an upload that a replica in this site has applied, or nil. They are only a hint.
+func (c *Client) PeekParts(ctx context.Context, key Key, uploadID []byte, limit int) []*indexpb.Part {
+	read := &indexpb.Read{Kind: indexpb.Read_GET_UPLOAD, Key: key.encode(), UploadId: uploadID, Limit: uint32(limit)}
+	nodeID := c.chooseReadReplica(&operation{key: read.Key}, 0, true)
+	if nodeID == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	defer cancel()
+	response, err := indexpb.PeekMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, &indexpb.ReadBatch{Reads: []*indexpb.Read{read}})
+	if err != nil || len(response.Results) != 1 {
+		return nil
+	}
+	return response.Results[0].Details.GetParts()
 }

@@ -66,12 +66,14 @@ func (c *Client) ReadVersion(ctx context.Context, key Key, selector *indexpb.Ver
 // GetUpload returns an upload and at most limit of its parts above afterPartNumber, in order, from
 // one snapshot. It fails with ErrNoSuchUpload.
 func (c *Client) GetUpload(ctx context.Context, key Key, uploadID []byte, afterPartNumber uint32, limit int) (*indexpb.Upload, []*indexpb.Part, error) {
+	start := time.Now()
 	result, err := c.read(ctx, &indexpb.Read{
 		Kind: indexpb.Read_GET_UPLOAD, Key: key.encode(), UploadId: uploadID, AfterPartNumber: afterPartNumber, Limit: uint32(limit),
 	})
 	if err != nil {
 		return nil, nil, err
 	}
+	recordMinimum(&c.fastestGet, time.Since(start))
 	return result.Details.GetUpload(), result.Details.GetParts(), nil
 }
 

@@ -43,6 +43,7 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 }
 
 func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
+	prefetched := s.prefetchExtentRows(ctx, address, uploadID)
 	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
 	if err != nil {
 		return Info{}, err
@@ -55,7 +56,7 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 	if err != nil {
 		return Info{}, err
 	}
-	if err := s.checkPartDurability(ctx, parts); err != nil {
+	if err := s.checkPartDurability(ctx, parts, prefetched); err != nil {
 		return Info{}, translateError(err)
 	}
 	versions := make([]*indexpb.PartVersion, len(parts))

@@ -14,33 +14,96 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-const extentRowsTimeout = time.Second
+const (
+	extentRowsTimeout = time.Second
+	// The commit of a part has evaluated the durability rule. For minPartRecheckAge, control knows of no later damage, as for a PUT.
+	minPartRecheckAge = 2 * time.Second
+)
+
+// extentRows is one read of rows from control.
+type extentRows struct {
+	// clusterMap precedes the read, so a slot that is empty on the map's drive is missing in the rows.
+	clusterMap *cluster.Map
+	// byID has nil for an extent that does not exist, and for all after err.
+	byID map[uint64]*clusterpb.Extent
+	err  error
+}
+
+func (s *Store) readExtentRows(ctx context.Context, parts []*indexpb.Part) *extentRows {
+	result := &extentRows{clusterMap: s.config.Source.Map(), byID: map[uint64]*clusterpb.Extent{}}
+	for _, part := range parts {
+		for _, locator := range part.Locators {
+			result.byID[locator.ExtentId] = nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
+	defer cancel()
+	var rows []*clusterpb.Extent
+	rows, result.err = s.config.Extents.GetExtents(ctx, slices.Collect(maps.Keys(result.byID)))
+	for _, row := range rows {
+		result.byID[row.Id] = row
+	}
+	return result
+}
+
+func (r *extentRows) coversParts(parts []*indexpb.Part) bool {
+	for _, part := range parts {
+		for _, locator := range part.Locators {
+			if _, found := r.byID[locator.ExtentId]; !found {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// selectPartsToRecheck omits the recent parts that satisfy the durability rule by the map alone.
+func (s *Store) selectPartsToRecheck(ctx context.Context, parts []*indexpb.Part) []*indexpb.Part {
+	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
+	defer cancel()
+	now, err := s.config.WaitForTime(ctx)
+	if err != nil {
+		return parts
+	}
+	clusterMap := s.config.Source.Map()
+	return slices.DeleteFunc(slices.Clone(parts), func(part *indexpb.Part) bool {
+		isWeakened := func(locator *clusterpb.Locator) bool { return checkRecordDurability(clusterMap, locator, nil) != nil }
+		return now.Sub(time.UnixMilli(part.ModifiedMs)).Abs() < minPartRecheckAge && !slices.ContainsFunc(part.Locators, isWeakened)
+	})
+}
+
+// prefetchExtentRows reads the rows for the parts that a replica in this site has, while the index confirms the upload.
+// The channel yields nil if a peek saves no time.
+func (s *Store) prefetchExtentRows(ctx context.Context, address Address, uploadID string) <-chan *extentRows {
+	prefetched := make(chan *extentRows, 1)
+	if !s.config.Index.IsPeekUseful() {
+		close(prefetched)
+		return prefetched
+	}
+	go func() {
+		parts := s.config.Index.PeekParts(ctx, address.toKey(), parseUploadID(uploadID), MaxPartCount)
+		prefetched <- s.readExtentRows(ctx, s.selectPartsToRecheck(ctx, parts))
+	}()
+	return prefetched
+}
 
 // checkPartDurability evaluates the durability rule again for parts, which can be days old at their completion.
 // Without an answer of control, only the map counts.
-func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part) error {
-	extentIDs := map[uint64]bool{}
-	for _, part := range parts {
-		for _, locator := range part.Locators {
-			extentIDs[locator.ExtentId] = true
-		}
+func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part, prefetched <-chan *extentRows) error {
+	if parts = s.selectPartsToRecheck(ctx, parts); len(parts) == 0 {
+		return nil
 	}
-	// The rows are read after the map, so a slot that is empty on the map's drive is missing in them.
-	clusterMap := s.config.Source.Map()
-	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
-	defer cancel()
-	rows, controlErr := s.config.Extents.GetExtents(ctx, slices.Collect(maps.Keys(extentIDs)))
-	rowsByID := map[uint64]*clusterpb.Extent{}
-	for _, row := range rows {
-		rowsByID[row.Id] = row
+	rows := <-prefetched
+	if rows == nil || !rows.coversParts(parts) {
+		rows = s.readExtentRows(ctx, parts)
 	}
 	for _, part := range parts {
 		for _, locator := range part.Locators {
-			row := rowsByID[locator.ExtentId]
-			if row == nil && controlErr == nil { // The part may have been relocated since its read.
+			row := rows.byID[locator.ExtentId]
+			if row == nil && rows.err == nil { // The part may have been relocated since its read.
 				return fmt.Errorf("%w: extent %#x of part %d does not exist", extent.ErrUnavailable, locator.ExtentId, part.Number)
 			}
-			if err := checkRecordDurability(clusterMap, locator, row); err != nil {
+			if err := checkRecordDurability(rows.clusterMap, locator, row); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
 			}
 		}

@@ -1,0 +1,56 @@
+package object_test
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+type plainBody struct{ io.Reader }
+
+func (plainBody) Finish() (checksum.Value, error) { return checksum.Value{}, nil }
+
+// A completion reads the parts and commits. For an old part it also reads control, whose leader can be in another site.
+func TestCompletionTakesFewRoundTrips(t *testing.T) {
+	const siteRTT, body = 70 * time.Millisecond, "part"
+	for partAge, limit := range map[time.Duration]time.Duration{0: siteRTT * 5 / 2, 3 * time.Second: siteRTT * 7 / 2} {
+		t.Run(fmt.Sprint(partAge), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.New(t, testcluster.Options{Seed: 1, SiteRTT: siteRTT, Log: io.Discard})
+				for nodeIndex := range 3 { // One in each site.
+					store := cluster.Node(nodeIndex).Store
+					var latencies []time.Duration
+					for i := range 3 { // The first upload measures the distance to the index, and any can open a connection.
+						address := object.Address{BucketID: cluster.BucketID, Key: fmt.Sprint(nodeIndex, "-", i)}
+						uploadID, err := store.CreateUpload(t.Context(), address, object.Upload{})
+						if err != nil {
+							t.Fatal(err)
+						}
+						part, err := store.PutPart(t.Context(), address, uploadID, 1, object.Content{Body: plainBody{strings.NewReader(body)}, Size: int64(len(body))})
+						if err != nil {
+							t.Fatal(err)
+						}
+						time.Sleep(partAge)
+						startTime := time.Now()
+						_, err = store.CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: []object.Part{part}})
+						if err != nil {
+							t.Fatal(err)
+						}
+						latencies = append(latencies, time.Since(startTime))
+					}
+					if t.Log(latencies); slices.Min(latencies) > limit {
+						t.Errorf("the completions of node %d took %v, expected at most %v", nodeIndex, latencies, limit)
+					}
+				}
+			})
+		})
+	}
+}
