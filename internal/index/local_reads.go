@@ -17,7 +17,7 @@ const (
 	maxLocalAttempts = 2
 	// A store gets no reads for failureExclusion after it has been unreachable or has left a read unserved.
 	failureExclusion = 2 * time.Second
-	// A store is the last choice for slownessRetention after it has been unreachable,
+	// A store is the last choice for slownessRetention after it has been unreachable, has reported itself slow,
 	// or has left a read late or unserved. A batch that it serves ends that time.
 	slownessRetention = 5 * time.Second
 	// A store counts as a busy leader for leaderRetention after it has committed a mutation of this client.
@@ -64,11 +64,13 @@ func (s *localStores) recordCommit(nodeID uint32) {
 
 // recordBatch counts an unserved batch as a failure unless the store has served a later one: a single
 // batch may only have waited for a write of one of its keys.
-func (s *localStores) recordBatch(nodeID uint32, sendTime time.Time, isServed bool) {
+func (s *localStores) recordBatch(nodeID uint32, sendTime time.Time, isServed, isSlow bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	history := s.findHistoryLocked(nodeID)
-	if isServed {
+	if isSlow {
+		history.slowTime = time.Now()
+	} else if isServed {
 		history.slowTime = time.Time{}
 	}
 	switch {
@@ -196,7 +198,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 				unserved = append(unserved, op)
 			}
 		}
-		c.localStores.recordBatch(nodeID, sendTime, len(unserved) == 0 && response != nil)
+		c.localStores.recordBatch(nodeID, sendTime, len(unserved) == 0 && response != nil, response.GetIsStoreSlow())
 		for _, op := range unserved {
 			c.dispatch(op)
 		}

@@ -3,12 +3,16 @@ package index_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // The client is in the site of the stores 1, 4 and 7.
@@ -163,5 +167,34 @@ func TestLateReadIsHedgedAndLaterReadsAvoidItsStore(t *testing.T) {
 		f.put("key", 2)
 		f.expectWithin(failoverRoundTrip*4, func() { f.expectVersion("key", 2) })
 		f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 2) })
+	})
+}
+
+// Store 1 serves reads, which need no sync, as fast as store 4.
+func TestReadsAvoidAStoreOnlyWhileItReportsItselfSlow(t *testing.T) {
+	var isDiskSlow atomic.Bool
+	options := indextest.Options{SiteRoundTrip: failoverRoundTrip, Configure: func(nodeID uint32, config *indexserver.Config) {
+		config.FaultHook = func(point fault.Point) {
+			if point == replication.PointLogAfterSync && nodeID == 1 && isDiskSlow.Load() {
+				time.Sleep(2 * failoverRoundTrip)
+			}
+		}
+	}}
+	runFixture(t, options, func(f *fixture) {
+		f.assignLeaders(func(int) uint32 { return remoteLeaderID })
+		for _, phase := range []struct {
+			isDiskSlow  bool
+			duration    time.Duration
+			excludedIDs []uint32
+		}{{true, 3 * time.Second, []uint32{1, 7}}, {false, 12 * time.Second, []uint32{4, 7}}} {
+			isDiskSlow.Store(phase.isDiskSlow)
+			for endTime := time.Now().Add(phase.duration); time.Now().Before(endTime); {
+				f.put("key", 1)
+				f.expectVersion("key", 1)
+			}
+			f.Network.Partition([]uint32{indextest.FirstClientID}, phase.excludedIDs)
+			f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 1) })
+			f.Network.Heal()
+		}
 	})
 }

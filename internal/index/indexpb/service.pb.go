@@ -2094,6 +2094,7 @@ type Response struct {
 	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
 	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, up to what its backlog can cause.
 	IsBusy          bool                   `protobuf:"varint,32,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`                              // The store has declined an AwaitResultsRequest, because it receives too many requests.
+	IsStoreSlow     bool                   `protobuf:"varint,33,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`             // For reads: the store is much slower than its peers, so a client should prefer them.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2159,6 +2160,13 @@ func (x *Response) GetCommitLatencyUs() uint32 {
 func (x *Response) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
+	}
+	return false
+}
+
+func (x *Response) GetIsStoreSlow() bool {
+	if x != nil {
+		return x.IsStoreSlow
 	}
 	return false
 }
@@ -3096,13 +3104,14 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
 	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\x12'\n" +
-	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xe1\x01\n" +
+	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\x85\x02\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
 	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\x12*\n" +
 	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\x12\x17\n" +
-	"\ais_busy\x18  \x01(\bR\x06isBusy\"\xcf\x01\n" +
+	"\ais_busy\x18  \x01(\bR\x06isBusy\x12\"\n" +
+	"\ris_store_slow\x18! \x01(\bR\visStoreSlow\"\xcf\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
 	"\x0elimit_delay_us\x18\x02 \x01(\rR\flimitDelayUs\x12E\n" +

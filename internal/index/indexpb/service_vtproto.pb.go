@@ -587,6 +587,7 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.CommitLatencyUs = m.CommitLatencyUs
 	r.IsBusy = m.IsBusy
+	r.IsStoreSlow = m.IsStoreSlow
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1811,6 +1812,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IsBusy != that.IsBusy {
+		return false
+	}
+	if this.IsStoreSlow != that.IsStoreSlow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3863,6 +3867,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStoreSlow {
+		i--
+		if m.IsStoreSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsBusy {
 		i--
 		if m.IsBusy {
@@ -5250,6 +5266,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitLatencyUs))
 	}
 	if m.IsBusy {
+		n += 3
+	}
+	if m.IsStoreSlow {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9811,6 +9830,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,7 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 	if err := batch.serveShares(ctx, s.divideReads(ctx, request)); err != nil {
 		return nil, err
 	}
+	response.IsStoreSlow = s.host.IsSlow()
 	addRoutes(s, request.Reads, response)
 	if len(request.Reads) == 1 {
 		read := request.Reads[0]
