@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/replication"
 )
 
 // loseRangeState restarts the leader without its epoch floor, bucket markers and bucket configurations, and lets it lead again.
+// The map shows none of them either.
 func (f *fixture) loseRangeState() {
 	time.Sleep(time.Second)
 	f.expectSuccess(f.Server(remoteLeaderID).Host().InjectRowLoss(replication.GetLocalRowSpan()))
@@ -30,10 +30,6 @@ func (f *fixture) expectRefusedPut(expected error) {
 
 func TestLeaderWithoutItsEpochFloorAcknowledgesNoLatePut(t *testing.T) {
 	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
-		f.Source.ModifyHeader(func(header *clusterpb.Header) {
-			header.Epoch = epoch + 1
-			header.CollectableEpoch = epoch
-		})
 		f.expectSuccess(f.client.RaiseEpochFloorEverywhere(f.ctx, epoch+1))
 		f.loseRangeState()
 		f.expectRefusedPut(index.ErrBelowEpochFloor)
@@ -46,7 +42,6 @@ func TestLeaderWithoutItsMarkerAcknowledgesNoPutIntoADeletedBucket(t *testing.T)
 		f.expectSuccess(err)
 		_, err = f.client.DeleteBucket(f.ctx, bucketID)
 		f.expectSuccess(err)
-		f.Source.SetBucket(&clusterpb.Bucket{Id: bucketID, State: clusterpb.Bucket_DELETED})
 		f.loseRangeState()
 		f.expectRefusedPut(index.ErrBucketDeleted)
 	})
@@ -55,11 +50,33 @@ func TestLeaderWithoutItsMarkerAcknowledgesNoPutIntoADeletedBucket(t *testing.T)
 func TestLeaderWithoutItsConfigurationReportsTheVersionOfAPut(t *testing.T) {
 	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
 		f.configureBucket(1, versioningEnabled)
-		f.Source.SetBucket(&clusterpb.Bucket{Id: bucketID, Versioning: versioningEnabled})
 		f.loseRangeState()
 		object := makeObject(2)
 		if _, err := f.client.Put(f.ctx, makeKey("new"), epoch, object, index.Conditions{}); err != nil || !object.HasVersionId {
 			f.t.Errorf("the PUT returned %v with error %v, expected a version ID", object, err)
 		}
+	})
+}
+
+// All replicas accept the first PUT, so only the digest of their epoch floors differs.
+func TestSuccessOfACurrentPutConfirmsNoWrongFloor(t *testing.T) {
+	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
+		f.expectSuccess(f.client.RaiseEpochFloorEverywhere(f.ctx, epoch+1))
+		f.loseRangeState()
+		_, err := f.client.Put(f.ctx, makeKey("current"), epoch+1, makeObject(2), index.Conditions{})
+		f.expectSuccess(err)
+		f.expectRefusedPut(index.ErrBelowEpochFloor)
+	})
+}
+
+// The peers of the leader's site are paused, so a cross-check would wait for its hedges.
+func TestPutInAConfirmedStateNeedsNoCrossCheck(t *testing.T) {
+	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
+		f.put("first", 1)
+		for _, nodeID := range []uint32{5, 8} {
+			f.Network.Pause(nodeID)
+			defer f.Network.Resume(nodeID)
+		}
+		f.expectWithin(20*time.Millisecond, func() { f.put("second", 1) })
 	})
 }

@@ -29,12 +29,13 @@ const (
 type activeRange struct {
 	targetRequestRate float64
 
-	id             uint64
-	pendingCount   atomic.Int64
-	writtenBytes   atomic.Uint64 // Since the last size check.
-	isSplitting    atomic.Bool
-	isPresplitting atomic.Bool
-	isFull         atomic.Bool // The last result of isRangeFull.
+	id              uint64
+	pendingCount    atomic.Int64
+	writtenBytes    atomic.Uint64 // Since the last size check.
+	isSplitting     atomic.Bool
+	isPresplitting  atomic.Bool
+	isFull          atomic.Bool // The last result of isRangeFull.
+	confirmedStates confirmedStates
 
 	mutex               sync.Mutex
 	tokens              float64

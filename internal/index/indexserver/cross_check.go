@@ -3,10 +3,9 @@ package indexserver
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
-	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
@@ -65,24 +64,41 @@ func digestReads(view *replication.View, queries [][]byte) ([]uint64, error) {
 	return digests, nil
 }
 
-// needsCrossCheck reports whether one of results has a digest, and can depend on a row of its key. The success of an
-// unconditional write depends only on the range's epoch floor and the bucket's state, which clusterMap can confirm instead.
-func needsCrossCheck(clusterMap *cluster.Map, mutations []*indexpb.Mutation, results []indexpb.Result) bool {
+// maxConfirmedStates bounds the admission states that a range remembers, of which each bucket has one at a time.
+const maxConfirmedStates = 256
+
+// confirmedStates holds the admission states of a range that a peer has had too.
+type confirmedStates struct {
+	mutex  sync.Mutex
+	states map[rangestate.AdmissionState]bool
+}
+
+func (c *confirmedStates) add(states []rangestate.AdmissionState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.states == nil || len(c.states) >= maxConfirmedStates {
+		c.states = map[rangestate.AdmissionState]bool{}
+	}
+	for _, state := range states {
+		c.states[state] = true
+	}
+}
+
+func (c *confirmedStates) containsAll(states []rangestate.AdmissionState) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(states, func(state rangestate.AdmissionState) bool { return !c.states[state] })
+}
+
+// needsCrossCheck reports whether one of the results of mutations has a digest, and depends on more than confirmed states.
+func (r *activeRange) needsCrossCheck(mutations []*indexpb.Mutation, applied rangestate.CommandResult) bool {
 	for i, mutation := range mutations {
 		isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
-		if results[i].Digest != 0 && (!isUnconditional || results[i].Status != indexpb.Status_OK || !isSuccessExpected(clusterMap, mutation)) {
+		if result := &applied.Results[i]; result.Digest != 0 && (!isUnconditional || result.Status != indexpb.Status_OK) {
 			return true
 		}
 	}
-	return false
-}
-
-// isSuccessExpected reports whether clusterMap has no reason for a range to refuse an unconditional write, or to give it a version.
-// The collector raises an epoch floor only above a collectable epoch.
-func isSuccessExpected(clusterMap *cluster.Map, mutation *indexpb.Mutation) bool {
-	bucket := clusterMap.Buckets[indexkey.BucketID(mutation.Key)]
-	isPlainBucket := bucket.GetState() == clusterpb.Bucket_ACTIVE && bucket.GetVersioning() == clusterpb.Versioning_VERSIONING_OFF
-	return clusterMap.Version != 0 && mutation.Epoch > clusterMap.Header.CollectableEpoch && isPlainBucket
+	return !r.confirmedStates.containsAll(applied.AdmissionStates)
 }
 
 // crossCheckEntry fails with replication.ErrOutcomeUnknown unless a second replica has the same results.

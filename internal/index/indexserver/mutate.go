@@ -144,12 +144,16 @@ func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, shar
 				reportRewrittenTime(mutations[j], &results[j])
 			}
 		}
-		if err != nil || !needsCrossCheck(s.config.Source.Map(), mutations, results) {
+		if err != nil || !active.needsCrossCheck(mutations, applied) {
 			done <- commandOutcome{admitted, results, err}
 			return
 		}
 		go func() { // This callback must not block.
-			done <- commandOutcome{admitted, results, s.crossCheckEntry(ctx, active.id, applied.EntryIndex)}
+			err := s.crossCheckEntry(ctx, active.id, applied.EntryIndex)
+			if err == nil {
+				active.confirmedStates.add(applied.AdmissionStates)
+			}
+			done <- commandOutcome{admitted, results, err}
 		}()
 	})
 	return true

@@ -7,8 +7,8 @@
 //  2. Every read but a peek is served from a view taken after a ReadIndex, or a poll of a quorum,
 //     that began after the request arrived (I8).
 //  3. Only a range that has recently had requests has state or work here.
-//  4. A result with a digest is returned only if a second replica has computed the same one (I14), with the
-//     exception of needsCrossCheck.
+//  4. A result with a digest is returned only if a second replica has computed the same one (I14) or, for
+//     the success of an unconditional write, has had the same rangestate.AdmissionState.
 package indexserver
 
 import (

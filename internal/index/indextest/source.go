@@ -108,11 +108,6 @@ func (s *Source) publish(modify func(*cluster.Map)) {
 	s.changed = make(chan struct{})
 }
 
-// SetBucket publishes a map whose only bucket is bucket.
-func (s *Source) SetBucket(bucket *clusterpb.Bucket) {
-	s.publish(func(next *cluster.Map) { next.Buckets = map[uint64]*clusterpb.Bucket{bucket.Id: bucket} })
-}
-
 // MarkBootstrapped serves indexserver.Config.MarkBootstrapped.
 func (s *Source) MarkBootstrapped(context.Context) error {
 	s.ModifyHeader(func(header *clusterpb.Header) { header.IndexBootstrapped = true })

@@ -16,6 +16,7 @@ package rangestate
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -30,10 +31,13 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
-	// outcome is the sum of the digests of the last command's results, on every replica. It is zero without a checksum.
+	// outcome is the sum of the digests of the last command's results and admission states, on every replica. It is zero without a checksum.
 	outcome uint64
 	// storedResults are those of the last command, on the proposer.
 	storedResults []StoredResult
+	// admissionStates are those of the last command, on the proposer. revision is that of the next one.
+	admissionStates []AdmissionState
+	revision        uint64
 	// Scratch space.
 	mutation        indexpb.Mutation
 	rowKey          []byte
@@ -46,7 +50,7 @@ func Load(view View) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker)}
+	m := &Machine{epochFloor: floor, revision: rand.Uint64(), markers: make(map[uint64]*indexpb.BucketMarker)}
 	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
 		return nil, err
 	}
@@ -63,9 +67,10 @@ func Load(view View) (*Machine, error) {
 // Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
 // It skips a command that does not match its checksum, and then returns no result.
 func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
-	m.outcome, m.storedResults = 0, nil
+	m.outcome, m.storedResults, m.admissionStates = 0, nil, nil
 	command, err := parseCommand(encoded)
 	if errors.Is(err, errDamagedCommand) {
+		m.revision++ // The other replicas may have an intact copy.
 		return nil, nil
 	}
 	if err != nil {
@@ -101,6 +106,7 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 		if command.hasChecksum {
 			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
 			m.outcome += change.result.Digest
+			m.recordAdmissionState(batch, mutation)
 		}
 	}
 	if m.epochFloor > previousFloor {

@@ -63,8 +63,9 @@ func (awaitedBatch) IsProposer() bool { return true }
 
 // CommandResult is what the proposer of a command receives from its replication host.
 type CommandResult struct {
-	EntryIndex uint64           // For replication.CrossChecker.CheckOutcome.
-	Results    []indexpb.Result // Nil if the command was damaged.
+	EntryIndex      uint64           // For replication.CrossChecker.CheckOutcome.
+	Results         []indexpb.Result // Nil if the command was damaged.
+	AdmissionStates []AdmissionState
 }
 
 func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, error) {
@@ -76,7 +77,7 @@ func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, err
 	if !batch.IsProposer() {
 		return nil, err
 	}
-	return CommandResult{EntryIndex: batch.Index(), Results: results}, err
+	return CommandResult{EntryIndex: batch.Index(), Results: results, AdmissionStates: h.machine.admissionStates}, err
 }
 
 func (h hostedMachine) applyAwaited(batch *replication.Batch, writerID uint64, command []byte) error {
