@@ -44,11 +44,23 @@ committed 751 to 933 of the 1,130 PUT/s that the links carry, and the test requi
 A first version left it at that, as a limit. But the leader has a second, independent copy of those facts in the cluster map: a floor is raised only above a collectable epoch,
 and the map has the bucket's deletion and versioning state. It therefore asks a peer whenever the map predicts another result than a plain success, which costs the main job one map lookup per mutation.
 The three `TestLeaderWithoutIts...` tests failed 3 of 3 runs without that. What remains needs the damage and a map that lacks the change, as during a DeleteBucket or while the leader is cut off from control.
-A commit that a follower answers would close that too.
+[The admission state](#the-admission-state) has since replaced the map.
 
 **Two mistakes, which that test exposed.** The peer first returned the digests of all mutations of the entry, which is quadratic in the gateways that share it.
 And the hedge delay followed the latency of the winning request. On saturated links that stayed low, every check went to all peers, and the range fell
 to between 0 and 950 PUT/s. It now follows the whole wait.
+
+## The admission state
+
+| Way to close that gap | Result |
+| --- | --- |
+| [A follower answers](follower-commit.md), and always asks a peer | Built, but the leader still answers its own site and every fallback. |
+| The leader checks every entry, once for all its commands | `TestColdStepFromManyGateways` recovered in 3.0 s in place of 2.3, probably because each check waits in the queues of two overloaded stores. |
+| **The outcome of an entry includes a digest of the floor, the bucket's state and the range's generation** | Built. The leader asks once for each new digest, and needs no map. |
+
+A digest alone would miss a leader that has failed to apply a change, so every command of the whole range, every damaged command and every restart also voids the confirmed states.
+The success of a current PUT must not confirm a wrong floor, which is why the peer compares the digest and not only the result. The time floor and the writer results are not covered: a wrong one can
+change the reported time of an unconditional PUT, or apply it twice on that replica, whose reads are then contradicted.
 
 ## Slow peers
 

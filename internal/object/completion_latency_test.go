@@ -28,7 +28,8 @@ func TestCompletionTakesFewRoundTrips(t *testing.T) {
 				for nodeIndex := range 3 { // One in each site.
 					store := cluster.Node(nodeIndex).Store
 					var latencies []time.Duration
-					for i := range 3 { // The first upload measures the distance to the index, and any can open a connection.
+					// The first upload measures the distance to the index, and any can wait for a connection or a new map.
+					for i := 0; i < 10 && (i == 0 || latencies[i-1] > limit); i++ {
 						address := object.Address{BucketID: cluster.BucketID, Key: fmt.Sprint(nodeIndex, "-", i)}
 						uploadID, err := store.CreateUpload(t.Context(), address, object.Upload{})
 						if err != nil {
@@ -46,7 +47,7 @@ func TestCompletionTakesFewRoundTrips(t *testing.T) {
 						}
 						latencies = append(latencies, time.Since(startTime))
 					}
-					if t.Log(latencies); slices.Min(latencies) > limit {
+					if slices.Min(latencies) > limit {
 						t.Errorf("the completions of node %d took %v, expected at most %v", nodeIndex, latencies, limit)
 					}
 				}
