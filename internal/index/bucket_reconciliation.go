@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -34,25 +33,17 @@ func (c *Client) ListBucketIDs(ctx context.Context) (bucketIDs []uint64, err err
 // has brought objects back.
 func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists bool, err error) {
 	span := indexkey.BucketSpan(bucketID)
-	var mutex sync.Mutex
 	var isDeleted bool
 	var markers []*indexpb.BucketMarker
 	reopened := &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN}
-	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key})
-		marker := result.GetDetails().GetMarker()
-		mutex.Lock()
-		defer mutex.Unlock()
+	err = c.readBucketStates(ctx, span, false, func(state *indexpb.Details) {
+		marker := state.GetMarker()
 		markers = append(markers, marker)
 		isDeleted = isDeleted || marker.GetState() == indexpb.BucketMarker_DELETED
 		reopened.Attempt = max(reopened.Attempt, marker.GetAttempt()+cluster.RecoveryAdvance)
-		return result.GetDetails().GetNextKey(), err
 	})
 	if err == nil && slices.ContainsFunc(markers, func(marker *indexpb.BucketMarker) bool { return !marker.EqualVT(markers[0]) }) {
-		err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-			result, err := c.changeMarker(ctx, indexpb.Mutation_FINISH_BUCKET_DELETION, key, reopened)
-			return result.GetDetails().GetNextKey(), err
-		})
+		err = c.copyMarker(ctx, indexpb.Mutation_FINISH_BUCKET_DELETION, span, reopened)
 	}
 	if err != nil || !isDeleted {
 		return true, err
@@ -66,20 +57,15 @@ func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists b
 // ReadConfiguration returns the latest configuration with versioning that any range of a bucket enforces, or nil.
 // It has object lock if any range has.
 func (c *Client) ReadConfiguration(ctx context.Context, bucketID uint64) (*indexpb.BucketConfiguration, error) {
-	var mutex sync.Mutex
 	var latest *indexpb.BucketConfiguration
-	err := c.visitRanges(ctx, indexkey.BucketSpan(bucketID), func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key, IncludesConfiguration: true})
-		configuration := result.GetDetails().GetConfiguration()
-		mutex.Lock()
-		defer mutex.Unlock()
+	err := c.readBucketStates(ctx, indexkey.BucketSpan(bucketID), true, func(state *indexpb.Details) {
+		configuration := state.GetConfiguration()
 		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF {
 			if configuration.Version > latest.GetVersion() {
 				latest, configuration = configuration, latest
 			}
 			latest.KeepProtection(configuration)
 		}
-		return result.GetDetails().GetNextKey(), err
 	})
 	return latest, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/fault"
@@ -124,23 +122,31 @@ func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64, isA
 // ends at firstRangeEnd. It reports whether all ranges of span then have that marker and no object.
 func (c *Client) closeBucket(ctx context.Context, span indexkey.Span, firstRangeEnd []byte, closing *indexpb.BucketMarker) (isEmpty bool, err error) {
 	if len(firstRangeEnd) > 0 && span.Contains(firstRangeEnd) {
-		err := c.visitRanges(ctx, indexkey.Span{Start: firstRangeEnd, End: span.End}, func(ctx context.Context, key []byte) ([]byte, error) {
-			result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
-			return result.GetDetails().GetNextKey(), err
-		})
-		if err != nil {
+		if err := c.copyMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, indexkey.Span{Start: firstRangeEnd, End: span.End}, closing); err != nil {
 			return false, err
 		}
 	}
-	var mustReopen atomic.Bool
-	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key})
-		if details := result.GetDetails(); details.GetHasObjects() || !details.GetMarker().EqualVT(closing) {
-			mustReopen.Store(true)
-		}
-		return result.GetDetails().GetNextKey(), err
+	isEmpty = true
+	err = c.readBucketStates(ctx, span, false, func(state *indexpb.Details) {
+		isEmpty = isEmpty && !state.GetHasObjects() && state.GetMarker().EqualVT(closing)
 	})
-	return !mustReopen.Load(), err
+	return isEmpty, err
+}
+
+// copyMarker applies step to every range of span.
+func (c *Client) copyMarker(ctx context.Context, step indexpb.Mutation_Kind, span indexkey.Span, marker *indexpb.BucketMarker) error {
+	arguments := &indexpb.Arguments{Marker: marker}
+	return c.visitRanges(ctx, span, func(key []byte) *operation { return newCommandOperation(step, key, arguments) }, nil)
+}
+
+// readBucketStates calls visit with the result of BUCKET_STATE from every range of span.
+func (c *Client) readBucketStates(ctx context.Context, span indexkey.Span, includesConfiguration bool, visit func(state *indexpb.Details)) error {
+	return c.visitRanges(ctx, span, func(key []byte) *operation {
+		return newReadOperation(&indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key, IncludesConfiguration: includesConfiguration})
+	}, func(op *operation) *operation {
+		visit(op.result.Details)
+		return nil
+	})
 }
 
 // decideBucketDeletion proposes a decision for one attempt, and copies the one that wins to every range.
@@ -156,18 +162,16 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 		decision = &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: proposal.Attempt}
 	}
 	c.config.FaultHook.Reach(PointBucketBeforeFinish)
-	var mutex sync.Mutex
-	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-		for {
-			arguments := &indexpb.Arguments{Marker: decision, UploadRowLimit: maxDroppedUploadRows}
-			result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_FINISH_BUCKET_DELETION, Key: key, Arguments: arguments})
-			mutex.Lock()
-			released = append(released, result.GetReleased()...)
-			mutex.Unlock()
-			if err != nil || !result.GetDetails().GetHasUploads() {
-				return result.GetDetails().GetNextKey(), err
-			}
+	arguments := &indexpb.Arguments{Marker: decision, UploadRowLimit: maxDroppedUploadRows}
+	buildFinish := func(key []byte) *operation {
+		return newCommandOperation(indexpb.Mutation_FINISH_BUCKET_DELETION, key, arguments)
+	}
+	err = c.visitRanges(ctx, span, buildFinish, func(op *operation) *operation {
+		released = append(released, op.result.Released...)
+		if op.result.Details.GetHasUploads() {
+			return buildFinish(op.key)
 		}
+		return nil
 	})
 	return released, decision.GetState() == indexpb.BucketMarker_DELETED, err
 }

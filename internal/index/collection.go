@@ -18,8 +18,13 @@ func (c *Client) RaiseEpochFloor(ctx context.Context, keys []Key, floor uint64) 
 
 // RaiseEpochFloorEverywhere is RaiseEpochFloor for every range.
 func (c *Client) RaiseEpochFloorEverywhere(ctx context.Context, floor uint64) error {
-	return c.visitRanges(ctx, indexkey.Span{}, func(ctx context.Context, key []byte) ([]byte, error) {
-		return c.raiseRangeFloor(ctx, key, floor)
+	return c.visitRanges(ctx, indexkey.Span{}, func(key []byte) *operation {
+		return newReadOperation(&indexpb.Read{Kind: indexpb.Read_GET_EPOCH_FLOOR, Key: key})
+	}, func(op *operation) *operation {
+		if op.read == nil || op.result.Details.GetEpochFloor() >= floor {
+			return nil
+		}
+		return &operation{key: op.key, mutation: &indexpb.Mutation{Kind: indexpb.Mutation_RAISE_EPOCH_FLOOR, Key: op.key, Epoch: floor}}
 	})
 }
 

@@ -12,8 +12,10 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -79,46 +81,98 @@ func (c *Client) ListRoutes(ctx context.Context) ([]*indexpb.Route, error) {
 	return routes, err
 }
 
+// listRanges asks the leaders, and then all replicas about the span in which the leaders' reports do not fit together.
 func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequest) ([]*indexpb.RangeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, listRangesTimeout)
-	defer cancel()
-	var (
-		calls      sync.WaitGroup
-		mutex      sync.Mutex
-		byStartKey = make(map[string][]*indexpb.RangeStatus)
-		lastErr    error
-	)
+	request.OmitsIdleFollowers = c.config.Source.Map().Supports(release.SpanLookups)
+	reports := rangeReports{}
+	nodeIDs, err := c.collectReports(ctx, c.listLiveStores(), request, reports)
+	if span, found := reports.findIncompleteSpan(); found && request.OmitsIdleFollowers && len(nodeIDs) > 0 {
+		_, err = c.collectReports(ctx, nodeIDs, &indexpb.ListRangesRequest{RoutesOnly: request.RoutesOnly, StartKey: span.Start, EndKey: span.End}, reports)
+	}
+	if len(reports) == 0 && err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	var statuses []*indexpb.RangeStatus
+	for _, startKey := range slices.Sorted(maps.Keys(reports)) {
+		statuses = append(statuses, mergeReports(reports[startKey]))
+	}
+	return statuses, nil
+}
+
+func (c *Client) listLiveStores() (nodeIDs []uint32) {
 	for _, node := range c.config.Source.Map().Nodes {
-		if !node.Roles.GetIndex() || node.Down || node.State == clusterpb.Node_REMOVED {
+		if node.Roles.GetIndex() && !node.Down && node.State != clusterpb.Node_REMOVED {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
+}
+
+// rangeReports has the latest report of each store, by the start key of the range.
+type rangeReports map[string][]*indexpb.RangeStatus
+
+func (r rangeReports) addReport(report *indexpb.RangeStatus) {
+	startKey := string(report.Route.GetStartKey())
+	r[startKey] = append(slices.DeleteFunc(r[startKey], func(other *indexpb.RangeStatus) bool { return other.ReporterNodeId == report.ReporterNodeId }), report)
+}
+
+// findIncompleteSpan returns the smallest span outside of which the leaders' reports cover each key once.
+func (r rangeReports) findIncompleteSpan() (span indexkey.Span, found bool) {
+	var previous *indexpb.Route // Nil before the first range.
+	includeGap := func(end []byte) {
+		if !found {
+			span.Start, found = previous.GetStartKey(), true
+		}
+		span.End = end
+	}
+	for _, startKey := range slices.Sorted(maps.Keys(r)) {
+		report := slices.MaxFunc(r[startKey], compareFreshness)
+		if report.ReporterNodeId != report.Route.GetLeaderNodeId() {
 			continue
 		}
+		if startKey != string(previous.GetEndKey()) {
+			includeGap(report.Route.EndKey)
+		}
+		previous = report.Route
+	}
+	if previous == nil || len(previous.EndKey) > 0 {
+		includeGap(nil)
+	}
+	return span, found
+}
+
+// collectReports returns those of nodeIDs that have answered, and the error of any other.
+func (c *Client) collectReports(ctx context.Context, nodeIDs []uint32, request *indexpb.ListRangesRequest, reports rangeReports) (answeredIDs []uint32, lastErr error) {
+	ctx, cancel := context.WithTimeout(ctx, listRangesTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for _, nodeID := range nodeIDs {
 		calls.Go(func() {
-			response, err := c.listStoreRanges(ctx, node.Id, request)
+			response, err := c.listStoreRanges(ctx, nodeID, request)
 			mutex.Lock()
 			defer mutex.Unlock()
-			lastErr = cmp.Or(err, lastErr)
-			for _, status := range response.GetRanges() {
-				startKey := string(status.Route.GetStartKey())
-				byStartKey[startKey] = append(byStartKey[startKey], status)
+			if err != nil {
+				lastErr = err
+				return
+			}
+			answeredIDs = append(answeredIDs, nodeID)
+			for _, report := range response.Ranges {
+				reports.addReport(report)
 			}
 		})
 	}
 	calls.Wait()
-	if len(byStartKey) == 0 && lastErr != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, lastErr)
-	}
-	var statuses []*indexpb.RangeStatus
-	for _, startKey := range slices.Sorted(maps.Keys(byStartKey)) {
-		statuses = append(statuses, mergeReports(byStartKey[startKey]))
-	}
-	return statuses, nil
+	return answeredIDs, lastErr
 }
 
 // listStoreRanges needs no relay for routes, which every replica has.
 func (c *Client) listStoreRanges(ctx context.Context, targetID uint32, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
 	call := func(ctx context.Context, nodeID uint32) (*indexpb.RangeStatusList, error) {
 		if nodeID != targetID {
-			return indexpb.ListRangesMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, &indexpb.ListRangesRequest{TargetNodeId: targetID})
+			relayed := request.CloneVT()
+			relayed.TargetNodeId = targetID
+			return indexpb.ListRangesMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, relayed)
 		}
 		return indexpb.ListRangesMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, request)
 	}

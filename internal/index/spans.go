@@ -5,113 +5,60 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
-	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// maxConcurrentRanges bounds the ranges that a span-wide call works on at a time.
+// maxConcurrentRanges bounds the ranges to which a call sends separate requests at a time.
 const maxConcurrentRanges = 32
 
-// scanGrowthFactor multiplies the ranges that a scan reads at once after each round trip.
-const scanGrowthFactor = 4
-
-// maxPageRoundCount is the number of sequential rounds of reads after which a listing returns a short page.
-const maxPageRoundCount = 32
-
-// visitRanges calls visit, concurrently, at least once for every range that overlaps span. visit
-// acts on the range that owns key, and returns that range's end as it was at the time.
-func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func(ctx context.Context, key []byte) (rangeEnd []byte, err error)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	slots := make(chan struct{}, maxConcurrentRanges)
-	var visitSpan func(span indexkey.Span)
-	visitSpan = func(span indexkey.Span) {
-		for _, piece := range c.routes.divideSpan(span, math.MaxInt) {
-			group.Go(func() error {
-				slots <- struct{}{}
-				rangeEnd, err := visit(ctx, piece.Start)
-				<-slots
-				if err == nil && len(rangeEnd) > 0 && piece.Contains(rangeEnd) {
-					// The answer brought the routes of the following ranges.
-					visitSpan(indexkey.Span{Start: rangeEnd, End: piece.End})
-				}
-				return err
-			})
-		}
-	}
-	visitSpan(span)
-	return group.Wait()
-}
-
-// scanPrefix reads the keys with prefix from cursor on, range by range, until consume returns a
-// cursor outside the prefix. The more ranges a scan has crossed, the more it reads at once, so that
-// sparse ranges do not cost a round trip each. A read ahead is used, and waited for, only if it starts
-// at the cursor. A later page starts with one range, which usually fills it.
+// visitRanges runs an operation of buildOperation at least once in every range that overlaps span, and passes each result to
+// visit, on the caller's goroutine. visit may be nil. It returns nil, or a further operation for the same key.
 //
-// It returns the limit of the page. After maxPageRoundCount rounds that is one less than countEntries, so that the
-// page is truncated and has an entry from which the next one continues.
-func (c *Client) scanPrefix(
-	ctx context.Context, query ListQuery, prefix, cursor []byte, countEntries func() int,
-	buildRead func(key []byte) *indexpb.Read, consume func(*indexpb.Read, *indexpb.Result) (next []byte, err error),
-) (limit int, err error) {
+// The cached routes divide span into pieces. A piece is complete only when a result shows that the range of its
+// first key reached to its end. The rest of any other piece is divided again, so stale routes only cost a round.
+func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, buildOperation func(key []byte) *operation, visit func(*operation) (followUp *operation)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	rangeCount := 1
-	if bytes.Equal(cursor, prefix) {
-		rangeCount = scanGrowthFactor
+	sender := c.newSpanSender(ctx)
+	var operations []*operation
+	var pieces []indexkey.Span // That of each operation.
+	for remainders, isStale := []indexkey.Span{span}, false; len(remainders)+len(operations) > 0; isStale = true {
+		if len(remainders) > 0 {
+			c.loadRoutes(ctx, indexkey.Span{Start: remainders[0].Start, End: remainders[len(remainders)-1].End}, math.MaxInt, isStale)
+		}
+		for _, remainder := range remainders {
+			for _, piece := range c.routes.divideSpan(remainder, math.MaxInt) {
+				operations, pieces = append(operations, buildOperation(piece.Start)), append(pieces, piece)
+			}
+		}
+		sender.startOperations(operations)
+		started, startedPieces := operations, pieces
+		operations, pieces, remainders = nil, nil, nil
+		for i, op := range started {
+			if err := sender.waitForResult(op, 0); err != nil {
+				return err
+			}
+			var followUp *operation
+			if visit != nil {
+				followUp = visit(op)
+			}
+			piece, rangeEnd := startedPieces[i], op.result.Details.GetNextKey()
+			if followUp != nil {
+				operations, pieces = append(operations, followUp), append(pieces, piece)
+			} else if len(rangeEnd) > 0 && (len(piece.End) == 0 || bytes.Compare(rangeEnd, piece.End) < 0) {
+				remainders = append(remainders, piece.Intersect(indexkey.Span{Start: rangeEnd}))
+			}
+		}
+		slices.SortFunc(remainders, func(a, b indexkey.Span) int { return bytes.Compare(a.Start, b.Start) })
 	}
-	for roundCount := 0; bytes.HasPrefix(cursor, prefix); roundCount++ {
-		if roundCount >= maxPageRoundCount && countEntries() > 1 {
-			return countEntries() - 1, nil
-		}
-		var reads []*scanRead
-		for _, piece := range c.routes.divideSpan(indexkey.Span{Start: cursor, End: indexkey.PrefixEnd(prefix)}, rangeCount) {
-			reads = append(reads, c.startScanRead(ctx, buildRead(piece.Start), query.ReadTimeout))
-		}
-		for _, read := range reads {
-			if !bytes.Equal(read.request.Key, cursor) {
-				continue
-			}
-			err := <-read.done
-			if err == nil {
-				cursor, err = consume(read.request, read.result)
-			}
-			if err != nil {
-				return 0, err
-			}
-		}
-		rangeCount = min(rangeCount*scanGrowthFactor, maxConcurrentRanges)
-	}
-	return query.Limit, nil
+	return nil
 }
 
-// scanRead is one read of a scan. Its result is valid after a receive from done.
-type scanRead struct {
-	request *indexpb.Read
-	result  *indexpb.Result
-	done    chan error
-}
-
-func (c *Client) startScanRead(ctx context.Context, request *indexpb.Read, timeout time.Duration) *scanRead {
-	read := &scanRead{request: request, done: make(chan error, 1)}
-	go func() {
-		if timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, timeout)
-			defer cancel()
-		}
-		result, err := c.read(ctx, request)
-		read.result = result
-		read.done <- err
-	}()
-	return read
-}
-
-// visitKeyOwners is visitRanges for the ranges that own sortedKeys. visit acts on the range that
-// owns keys[0]; the keys after it may be in that range too.
+// visitKeyOwners calls visit, concurrently, for the ranges that own sortedKeys. visit acts on the range that
+// owns keys[0], and returns its end as it was at the time. The keys after the first may be in that range too.
 func (c *Client) visitKeyOwners(ctx context.Context, sortedKeys [][]byte, visit func(ctx context.Context, keys [][]byte) (rangeEnd []byte, err error)) error {
 	if len(sortedKeys) == 0 {
 		return nil

@@ -14,10 +14,9 @@ import (
 // version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
 func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
 	arguments := &indexpb.Arguments{Configuration: indexpb.NewBucketConfiguration(bucket)}
-	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIGURE_BUCKET, Key: key, Arguments: arguments})
-		return result.GetDetails().GetNextKey(), err
-	})
+	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(key []byte) *operation {
+		return newCommandOperation(indexpb.Mutation_CONFIGURE_BUCKET, key, arguments)
+	}, nil)
 	if err != nil {
 		return fmt.Errorf("%w: configure bucket %d: %s", ErrOutcomeUnknown, bucket.Id, err.Error())
 	}

@@ -93,6 +93,9 @@ const Encryption = Release050
 // relayed triples, and the methods repair.FetchSum and drive.ProbeLink.
 const BackgroundOrder = Release050
 
+// SpanLookups adds the spans of index lookups and of range listings, and listings without idle followers.
+const SpanLookups = Release050
+
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 

@@ -2331,8 +2331,12 @@ type LookupRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Keys             [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	IncludeFollowing bool                   `protobuf:"varint,2,opt,name=include_following,json=includeFollowing,proto3" json:"include_following,omitempty"` // Also a few ranges after the first key, which the client may need next.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Also the first span_route_limit replicas that overlap this span, as far as a response holds them. Needs release.SpanLookups.
+	SpanStartKey   []byte `protobuf:"bytes,3,opt,name=span_start_key,json=spanStartKey,proto3" json:"span_start_key,omitempty"`
+	SpanEndKey     []byte `protobuf:"bytes,4,opt,name=span_end_key,json=spanEndKey,proto3" json:"span_end_key,omitempty"` // Empty for the end of the index.
+	SpanRouteLimit uint32 `protobuf:"varint,5,opt,name=span_route_limit,json=spanRouteLimit,proto3" json:"span_route_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2379,12 +2383,37 @@ func (x *LookupRequest) GetIncludeFollowing() bool {
 	return false
 }
 
+func (x *LookupRequest) GetSpanStartKey() []byte {
+	if x != nil {
+		return x.SpanStartKey
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetSpanEndKey() []byte {
+	if x != nil {
+		return x.SpanEndKey
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetSpanRouteLimit() uint32 {
+	if x != nil {
+		return x.SpanRouteLimit
+	}
+	return 0
+}
+
 type ListRangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoutesOnly    bool                   `protobuf:"varint,1,opt,name=routes_only,json=routesOnly,proto3" json:"routes_only,omitempty"`         // Omits the load, the size and the splits. A store of the previous release ignores it.
-	TargetNodeId  uint32                 `protobuf:"varint,2,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"` // If set, the receiver relays the request to that node. It needs cluster version 6.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RoutesOnly   bool                   `protobuf:"varint,1,opt,name=routes_only,json=routesOnly,proto3" json:"routes_only,omitempty"`         // Omits the load, the size and the splits. A store of the previous release ignores it.
+	TargetNodeId uint32                 `protobuf:"varint,2,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"` // If set, the receiver relays the request to that node. It needs cluster version 6.
+	// The remaining fields need release.SpanLookups.
+	OmitsIdleFollowers bool   `protobuf:"varint,3,opt,name=omits_idle_followers,json=omitsIdleFollowers,proto3" json:"omits_idle_followers,omitempty"` // Omits the replicas that do not lead and have no load to report.
+	StartKey           []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`                                  // Omits the replicas outside this span.
+	EndKey             []byte `protobuf:"bytes,5,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`                                        // Empty for the end of the index.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListRangesRequest) Reset() {
@@ -2429,6 +2458,27 @@ func (x *ListRangesRequest) GetTargetNodeId() uint32 {
 		return x.TargetNodeId
 	}
 	return 0
+}
+
+func (x *ListRangesRequest) GetOmitsIdleFollowers() bool {
+	if x != nil {
+		return x.OmitsIdleFollowers
+	}
+	return false
+}
+
+func (x *ListRangesRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ListRangesRequest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
 }
 
 type RangeStatusList struct {
@@ -3132,14 +3182,21 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12$\n" +
 	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"P\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xc2\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
-	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"Z\n" +
+	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\x12$\n" +
+	"\x0espan_start_key\x18\x03 \x01(\fR\fspanStartKey\x12 \n" +
+	"\fspan_end_key\x18\x04 \x01(\fR\n" +
+	"spanEndKey\x12(\n" +
+	"\x10span_route_limit\x18\x05 \x01(\rR\x0espanRouteLimit\"\xc2\x01\n" +
 	"\x11ListRangesRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
 	"routesOnly\x12$\n" +
-	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"F\n" +
+	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\x120\n" +
+	"\x14omits_idle_followers\x18\x03 \x01(\bR\x12omitsIdleFollowers\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x05 \x01(\fR\x06endKey\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x89\x04\n" +
 	"\vRangeStatus\x12+\n" +

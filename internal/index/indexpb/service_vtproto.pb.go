@@ -680,6 +680,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	}
 	r := new(LookupRequest)
 	r.IncludeFollowing = m.IncludeFollowing
+	r.SpanRouteLimit = m.SpanRouteLimit
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -688,6 +689,16 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.SpanStartKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SpanStartKey = tmpBytes
+	}
+	if rhs := m.SpanEndKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SpanEndKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -707,6 +718,17 @@ func (m *ListRangesRequest) CloneVT() *ListRangesRequest {
 	r := new(ListRangesRequest)
 	r.RoutesOnly = m.RoutesOnly
 	r.TargetNodeId = m.TargetNodeId
+	r.OmitsIdleFollowers = m.OmitsIdleFollowers
+	if rhs := m.StartKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StartKey = tmpBytes
+	}
+	if rhs := m.EndKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EndKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1913,6 +1935,15 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.IncludeFollowing != that.IncludeFollowing {
 		return false
 	}
+	if string(this.SpanStartKey) != string(that.SpanStartKey) {
+		return false
+	}
+	if string(this.SpanEndKey) != string(that.SpanEndKey) {
+		return false
+	}
+	if this.SpanRouteLimit != that.SpanRouteLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1933,6 +1964,15 @@ func (this *ListRangesRequest) EqualVT(that *ListRangesRequest) bool {
 		return false
 	}
 	if this.TargetNodeId != that.TargetNodeId {
+		return false
+	}
+	if this.OmitsIdleFollowers != that.OmitsIdleFollowers {
+		return false
+	}
+	if string(this.StartKey) != string(that.StartKey) {
+		return false
+	}
+	if string(this.EndKey) != string(that.EndKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4106,6 +4146,25 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanRouteLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanRouteLimit))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.SpanEndKey) > 0 {
+		i -= len(m.SpanEndKey)
+		copy(dAtA[i:], m.SpanEndKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpanEndKey)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.SpanStartKey) > 0 {
+		i -= len(m.SpanStartKey)
+		copy(dAtA[i:], m.SpanStartKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpanStartKey)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.IncludeFollowing {
 		i--
 		if m.IncludeFollowing {
@@ -4157,6 +4216,30 @@ func (m *ListRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EndKey) > 0 {
+		i -= len(m.EndKey)
+		copy(dAtA[i:], m.EndKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndKey)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.StartKey) > 0 {
+		i -= len(m.StartKey)
+		copy(dAtA[i:], m.StartKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartKey)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.OmitsIdleFollowers {
+		i--
+		if m.OmitsIdleFollowers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.TargetNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetNodeId))
@@ -5346,6 +5429,17 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.IncludeFollowing {
 		n += 2
 	}
+	l = len(m.SpanStartKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SpanEndKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SpanRouteLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanRouteLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5361,6 +5455,17 @@ func (m *ListRangesRequest) SizeVT() (n int) {
 	}
 	if m.TargetNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetNodeId))
+	}
+	if m.OmitsIdleFollowers {
+		n += 2
+	}
+	l = len(m.StartKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.EndKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10314,6 +10419,93 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeFollowing = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanStartKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanStartKey = append(m.SpanStartKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SpanStartKey == nil {
+				m.SpanStartKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanEndKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanEndKey = append(m.SpanEndKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SpanEndKey == nil {
+				m.SpanEndKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanRouteLimit", wireType)
+			}
+			m.SpanRouteLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanRouteLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10404,6 +10596,94 @@ func (m *ListRangesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsIdleFollowers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsIdleFollowers = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartKey = append(m.StartKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.StartKey == nil {
+				m.StartKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndKey = append(m.EndKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EndKey == nil {
+				m.EndKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -128,7 +128,39 @@ func (s *Server) handleLookup(_ context.Context, request *indexpb.LookupRequest)
 			response.Routes = append(response.Routes, buildRoute(status))
 		}
 	}
+	if request.SpanRouteLimit > 0 {
+		remainingBytes := maxResponseBytes
+		for _, status := range listReplicasInSpan(s.host, indexkey.Span{Start: request.SpanStartKey, End: request.SpanEndKey}, int(request.SpanRouteLimit)) {
+			route := buildRoute(status)
+			if remainingBytes -= route.SizeVT(); remainingBytes < 0 {
+				break
+			}
+			response.Routes = append(response.Routes, route)
+		}
+	}
 	return response, nil
+}
+
+// listReplicasInSpan returns the first maxCount replicas that overlap span, in key order.
+func listReplicasInSpan(host *replication.Host, span indexkey.Span, maxCount int) []replication.ReplicaStatus {
+	const pageSize = 256
+	var replicas []replication.ReplicaStatus
+	if first, found := host.Lookup(span.Start); found {
+		replicas = append(replicas, first)
+	}
+	for key := indexkey.Successor(span.Start); ; {
+		page := host.ListReplicasFrom(key, pageSize)
+		for _, replica := range page {
+			if len(replicas) >= maxCount || !span.Contains(replica.Descriptor.StartKey) {
+				return replicas
+			}
+			replicas = append(replicas, replica)
+		}
+		if len(page) == 0 {
+			return replicas
+		}
+		key = indexkey.Successor(page[len(page)-1].Descriptor.StartKey)
+	}
 }
 
 // startReplyTimer returns a timer that fires shortly before the client's timeout, so that a range

@@ -2,20 +2,26 @@ package indexserver
 
 import (
 	"context"
+	"math"
 
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// handleListRanges reports every local replica, so that a range without a leader is listed too.
+// handleListRanges also reports followers, so that a range without a leader is listed too.
 func (s *Server) handleListRanges(ctx context.Context, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
-	if request.TargetNodeId != 0 {
-		return indexpb.ListRangesMethod.Call(ctx, s.config.Transport, request.TargetNodeId, rpc.LaneMetadata, &indexpb.ListRangesRequest{RoutesOnly: request.RoutesOnly})
+	if targetID := request.TargetNodeId; targetID != 0 {
+		request.TargetNodeId = 0
+		return indexpb.ListRangesMethod.Call(ctx, s.config.Transport, targetID, rpc.LaneMetadata, request)
 	}
 	list := new(indexpb.RangeStatusList)
-	for _, replica := range s.host.ListReplicas() {
+	for _, replica := range listReplicasInSpan(s.host, indexkey.Span{Start: request.StartKey, End: request.EndKey}, math.MaxInt) {
+		if request.OmitsIdleFollowers && !replica.IsLeader && (request.RoutesOnly || s.getActiveRange(replica.Descriptor) == nil) {
+			continue
+		}
 		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
 		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()
 		if !request.RoutesOnly {
@@ -31,11 +37,15 @@ func (s *Server) handleListRanges(ctx context.Context, request *indexpb.ListRang
 	return list, nil
 }
 
-func (s *Server) addLoadStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) {
+// getActiveRange returns nil if the range has had no recent requests.
+func (s *Server) getActiveRange(descriptor *replication.Descriptor) *activeRange {
 	s.mutex.RLock()
-	active := s.activeRanges[descriptor.GroupId]
-	s.mutex.RUnlock()
-	if active != nil {
+	defer s.mutex.RUnlock()
+	return s.activeRanges[descriptor.GroupId]
+}
+
+func (s *Server) addLoadStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) {
+	if active := s.getActiveRange(descriptor); active != nil {
 		var rates rangeRates
 		rates, status.SplitBlockedReason = active.describe()
 		status.OfferedWritesPerSecond, status.AdmittedWritesPerSecond, status.ReadsPerSecond = rates.offered, rates.admitted, rates.reads
