@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tristore/tristore/test/measure/aged"
 	"github.com/tristore/tristore/test/measure/collection"
 	"github.com/tristore/tristore/test/measure/cost"
 	"github.com/tristore/tristore/test/measure/growth"
@@ -26,6 +27,7 @@ var subcommands = []struct {
 	name, summary string
 	run           func()
 }{
+	{"aged", "operations on every index range of a five-year-old bucket", aged.Main},
 	{"collection", "passes of garbage collection and of the audit", collection.Main},
 	{"cost", "CPU time of each role per PUT, and pauses of a leader or a site", cost.Main},
 	{"growth", "rebalancing and draining under load", growth.Main},

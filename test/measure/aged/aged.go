@@ -1,0 +1,65 @@
+// Package aged measures a cluster that has the state of five years. It builds each dimension of that state at its full
+// count with few bytes, times the operations whose cost depends on it, and checks their responses.
+package aged
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/test/harness"
+)
+
+// step is one timed operation.
+type step struct {
+	name   string
+	target time.Duration
+	run    func(context.Context) error
+}
+
+// Main parses the flags and runs the measurement.
+func Main() {
+	var options devcluster.Options
+	harness.AddFlags(&options, devcluster.DefaultNodesPerSite, 1)
+	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
+	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
+	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
+	harness.RunMain(&options, func(ctx context.Context) error {
+		if *rangeCount < 1 {
+			return fmt.Errorf("-ranges is %d, expected at least 1", *rangeCount)
+		}
+		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error {
+			steps, err := prepareRanges(ctx, c, *rangeCount)
+			if err != nil {
+				return err
+			}
+			return measureSteps(ctx, c, steps, *pause)
+		})
+	})
+}
+
+// measureSteps continues after a step that fails. A missed target is reported, and is no failure.
+func measureSteps(ctx context.Context, c *harness.Cluster, steps []step, pause time.Duration) error {
+	var failures []error
+	for _, measured := range steps {
+		time.Sleep(pause)
+		firstSeconds, firstErr := harness.SumProcessorSeconds(c.Nodes)
+		startTime := time.Now()
+		err := measured.run(ctx)
+		duration := time.Since(startTime)
+		lastSeconds, lastErr := harness.SumProcessorSeconds(c.Nodes)
+		outcome := "met"
+		if err = errors.Join(err, firstErr, lastErr); err != nil {
+			outcome = "FAILED"
+			failures = append(failures, fmt.Errorf("%s: %w", measured.name, err))
+		} else if duration > measured.target {
+			outcome = "missed"
+		}
+		log.Printf("%-32s %6.2f s, %6.1f s of CPU; target %v %s", measured.name, duration.Seconds(), lastSeconds-firstSeconds, measured.target, outcome)
+	}
+	return errors.Join(failures...)
+}
