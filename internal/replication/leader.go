@@ -32,6 +32,7 @@ type leaderState struct {
 	isReconfiguring   bool
 	unconfirmedNonces map[uint64]uint64
 	unstoredAppends   []unstoredAppend
+	activity          requestActivity
 }
 
 type followerState struct {
@@ -90,7 +91,7 @@ func (l *leaderState) tickLeader() bool {
 		return true
 	}
 	l.proposeConfirmation()
-	if mustTransfer := l.needsNewTerm || !r.may(canLead) || r.host.isDraining; mustTransfer || r.host.declinesLeadership() {
+	if mustTransfer := l.needsNewTerm || !r.may(canLead) || r.host.isDraining; mustTransfer || l.shouldHandOff() {
 		if mustTransfer || !r.campaigner.isHeldDown() {
 			l.transferToSuccessor()
 		}

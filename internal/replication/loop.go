@@ -49,6 +49,8 @@ type eventLoop struct {
 	dirtyReplicas []*replica
 	// awakeReplicas are ticked. The others are quiescent.
 	awakeReplicas []*replica
+	// tickedReplicaCount is the number of awakeReplicas at the start of the last tick.
+	tickedReplicaCount int
 	// busyReplicaCount counts the replicas with a proposal or read in flight.
 	busyReplicaCount int
 	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
@@ -202,7 +204,7 @@ func (l *eventLoop) handleTick() {
 		l.sweepReplicas()
 	}
 	awakeReplicas := l.awakeReplicas
-	l.awakeReplicas = nil
+	l.awakeReplicas, l.tickedReplicaCount = nil, len(awakeReplicas)
 	for _, r := range awakeReplicas {
 		r.isAwake = false
 		if r.tick() {

@@ -150,6 +150,7 @@ func (t *requestTracker) dispatchRequests() {
 		failRequests(requests, r.makeNotLeaderError())
 		return
 	}
+	r.leader.activity.recordRequests(r.host.tickCount)
 	if !r.may(canServe) {
 		requests = t.rejectAllButChecks(requests)
 	}

@@ -11,6 +11,36 @@ import (
 // syncSampleTicks is how long a finished sync represents the disk.
 const syncSampleTicks = 3
 
+// While more than maxIndiscriminateHandOffs replicas are awake, a slow store hands off only the groups that have had
+// requests in minActiveTickCount ticks, with at most maxActivityGapTicks between them.
+const (
+	maxIndiscriminateHandOffs = 128
+	minActiveTickCount        = 3
+	maxActivityGapTicks       = 10
+)
+
+// requestActivity counts the ticks in which a leader has had requests, since the last gap of maxActivityGapTicks.
+type requestActivity struct {
+	lastTick  uint64
+	tickCount int
+}
+
+func (a *requestActivity) recordRequests(tick uint64) {
+	if tick > a.lastTick+maxActivityGapTicks {
+		a.tickCount = 0
+	}
+	if tick != a.lastTick {
+		a.lastTick, a.tickCount = tick, a.tickCount+1
+	}
+}
+
+// shouldHandOff spares the groups that one scan has woken. Thousands of elections cost far more than the scan, and make
+// the next leader slow too. See journal/many-ranges.md.
+func (l *leaderState) shouldHandOff() bool {
+	h := l.replica.host
+	return h.declinesLeadership() && (h.loop.tickedReplicaCount <= maxIndiscriminateHandOffs || l.activity.tickCount >= minActiveTickCount)
+}
+
 // SuppressLeaderTransfer keeps a slow store from handing off for five seconds, unless it stalls often. The application
 // calls it while requests overload the store, because they would overload the next leader too.
 func (h *Host) SuppressLeaderTransfer() {
@@ -23,7 +53,7 @@ func (h *Host) IsSlow() bool { return h.isSlow.Load() }
 // declinesLeadership reports whether the store hands its leaderships off and accepts no transfer.
 func (h *Host) declinesLeadership() bool { return h.isDraining || h.slowness.IsSlow(h.tickCount) }
 
-// detectSlowness tells the peers when the store becomes slow. tickLeader then transfers the groups that are awake.
+// detectSlowness tells the peers when the store becomes slow. tickLeader then transfers the groups that are awake; see shouldHandOff.
 // A quiescent group stays until it gets a request, so thousands of idle ranges cause no elections.
 func (h *Host) detectSlowness() {
 	wasDeclining := h.declinesLeadership()

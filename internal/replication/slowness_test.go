@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -138,4 +139,26 @@ func TestCommitWaitsForTheLogWriteOfItsLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowLeaderKeepsTheGroupsThatAScanHasWoken(t *testing.T) {
+	const groupCount, firstGroupID = 200, 1000
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		for first := groupCount - 50; first >= 0; first -= 50 {
+			var children []replication.SplitChild
+			for i := first; i < first+50; i++ {
+				children = append(children, makeChild(uint64(firstGroupID+i), fmt.Sprintf("scan%03d", i), 1))
+			}
+			c.split(rootGroupID, children...)
+		}
+		time.Sleep(3 * time.Second)
+		initialCount := c.sumMetric("leaderships_total")
+		c.delayDisks(func(nodeID uint32) bool { return nodeID == 1 })
+		c.writeFor(2 * time.Second)
+		for groupID := range uint64(groupCount) {
+			c.Host(1).ReadIndexAsync(firstGroupID+groupID, func(error) {})
+		}
+		time.Sleep(time.Second)
+		requireEqual(t, "elections, of the group with writes alone", c.sumMetric("leaderships_total")-initialCount, 1)
+	})
 }

@@ -48,9 +48,7 @@ func measureSteps(ctx context.Context, c *harness.Cluster, steps []step, pause t
 	for _, measured := range steps {
 		time.Sleep(pause)
 		firstSeconds, firstErr := harness.SumProcessorSeconds(c.Nodes)
-		startTime := time.Now()
-		err := measured.run(ctx)
-		duration := time.Since(startTime)
+		growth, duration, err := harness.MeasureMetrics(ctx, c.Nodes, func() error { return measured.run(ctx) })
 		lastSeconds, lastErr := harness.SumProcessorSeconds(c.Nodes)
 		outcome := "met"
 		if err = errors.Join(err, firstErr, lastErr); err != nil {
@@ -59,7 +57,8 @@ func measureSteps(ctx context.Context, c *harness.Cluster, steps []step, pause t
 		} else if duration > measured.target {
 			outcome = "missed"
 		}
-		log.Printf("%-32s %6.2f s, %6.1f s of CPU; target %v %s", measured.name, duration.Seconds(), lastSeconds-firstSeconds, measured.target, outcome)
+		log.Printf("%-32s %6.2f s, %6.1f s of CPU, %8.0f Raft messages, %5.0f elections; target %v %s", measured.name, duration.Seconds(), lastSeconds-firstSeconds,
+			growth[`tristore_replication_sent_messages_total{store="index"}`], growth[`tristore_replication_leaderships_total{store="index"}`], measured.target, outcome)
 	}
 	return errors.Join(failures...)
 }
