@@ -72,6 +72,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		s.addClockFindings(&findings)
 		s.addKeyFindings(&findings)
 		s.addErasureFindings(&findings)
+		s.addExpiryFindings(&findings)
 		s.addOutageFindings(&findings, status.Capacity)
 		s.addRecoveryFindings(&findings)
 	}

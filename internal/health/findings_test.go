@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -25,6 +27,11 @@ func TestFindings(t *testing.T) {
 		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 4},
 		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 4},
 		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.SlowSites = []uint32{1} }, "SITE_SLOW", 4},
+		{func(m *model) {
+			m.Status.Nodes[14].LastHeartbeat.JobFailures = []string{"abort abandoned uploads: timeout"}
+		}, "EXPIRY_FAILING", 4},
+		{func(m *model) { m.addPendingConfiguration(time.Minute) }, "", 4},
+		{func(m *model) { m.addPendingConfiguration(time.Hour) }, "EXPIRY_FAILING", 4},
 		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
 		{func(m *model) { m.Status.WallTimeMs = m.Status.ClusterTimeMs + 59_000 }, "", 4},
 		{func(m *model) { m.Status.ClusterTimeMs, m.Status.WallTimeMs = 100_000, 39_000 }, "CLUSTER_TIME_DIFFERS", 4},
@@ -75,4 +82,10 @@ func TestNodesAreUnknownWithoutControl(t *testing.T) {
 			t.Errorf("node %+v is not unknown", node)
 		}
 	}
+}
+
+func (m *model) addPendingConfiguration(age time.Duration) {
+	m.Buckets = map[uint64]*clusterpb.Bucket{1: {
+		Id: 1, ConfigurationVersion: uint64(m.Now.Add(-age).UnixMilli()), LifecycleRules: []*clusterpb.LifecycleRule{{}},
+	}}
 }

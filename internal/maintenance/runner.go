@@ -39,6 +39,8 @@ type Dependencies struct {
 	Clock      Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// JobFailures may be nil.
+	JobFailures *JobFailures
 }
 
 // Runner runs the jobs of one node.

@@ -85,6 +85,7 @@ type Node struct {
 	masterKey          atomic.Pointer[masterKeyState]
 	adminService       *admin.Service
 	erasureReports     maintenance.ErasureReports
+	jobFailures        maintenance.JobFailures
 	repairService      *repair.Service
 	traceRecorder      trace.Recorder
 
@@ -267,6 +268,7 @@ func (n *Node) buildReport() controlclient.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
+	report.JobFailures = n.jobFailures.List()
 	report.SlowSites = n.peers.ListSlowSites()
 	report.Keys = n.masterKey.Load().report
 	report.IndexSpace = n.measureIndexSpace()

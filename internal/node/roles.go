@@ -142,6 +142,7 @@ func (n *Node) startStorage() {
 	n.packer = packer.New(dependencies, n.writerID)
 	runner := maintenance.NewRunner(maintenance.Dependencies{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
+		JobFailures: &n.jobFailures,
 	})
 	n.addCloser(runner.Close)
 	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)

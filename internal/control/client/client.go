@@ -63,6 +63,8 @@ type Report struct {
 	RecoveryLagMs int64
 	// SlowSites is that of controlpb.HeartbeatRequest.
 	SlowSites []uint32
+	// JobFailures is that of controlpb.HeartbeatRequest.
+	JobFailures []string
 	// HasRecoveryFence is that of controlpb.HeartbeatRequest.
 	HasRecoveryFence bool
 	// IndexFailure and ControlFailure are set while the local store cannot be used.

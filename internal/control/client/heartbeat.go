@@ -110,6 +110,7 @@ func (c *Client) sendHeartbeat() error {
 		request.Drives = report.Drives
 		request.Keys = report.Keys
 		request.IndexSpace = report.IndexSpace
+		request.JobFailures = report.JobFailures
 		request.SlowSites = report.SlowSites
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.PartialProgress = report.PartialProgress

@@ -1269,6 +1269,7 @@ type HeartbeatRequest struct {
 	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // As in MapRequest.
 	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
 	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`           // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
+	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`             // The expiry jobs that keep failing, each with its last error. Empty before release 0.5.0.
 	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
@@ -1458,6 +1459,13 @@ func (x *HeartbeatRequest) GetBootClockNs() int64 {
 func (x *HeartbeatRequest) GetSlowSites() []uint32 {
 	if x != nil {
 		return x.SlowSites
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetJobFailures() []string {
+	if x != nil {
+		return x.JobFailures
 	}
 	return nil
 }
@@ -2325,7 +2333,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xd2\t\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xf5\t\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2355,7 +2363,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10needs_map_source\x18H \x01(\bR\x0eneedsMapSource\x12'\n" +
 	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"slow_sites\x18U \x03(\rR\tslowSites\x12 \n" +
+	"slow_sites\x18U \x03(\rR\tslowSites\x12!\n" +
+	"\fjob_failures\x18_ \x03(\tR\vjobFailures\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +
 	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12=\n" +

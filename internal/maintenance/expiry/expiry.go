@@ -117,14 +117,13 @@ func (e *expirer) hasAbortRule(bucketID uint64, key string) bool {
 	return lifecycle.Rules(e.Source.Map().Buckets[bucketID].GetLifecycleRules()).AbortsUploads(key)
 }
 
-// visitUploads calls visit for each page of the bucket's uploads whose key has prefix.
+// visitUploads calls visit for each page of the bucket's uploads whose key has prefix. The timeout applies to each
+// range and not to a page, which can cross any number of them.
 func visitUploads(ctx context.Context, client *index.Client, bucketID uint64, prefix string, visit func([]*indexpb.ListedUpload) error) error {
-	query := index.ListQuery{BucketID: bucketID, Prefix: prefix, Limit: uploadPageSize}
+	query := index.ListQuery{BucketID: bucketID, Prefix: prefix, Limit: uploadPageSize, ReadTimeout: maintenance.CallTimeout}
 	var afterUploadID []byte
 	for {
-		pageContext, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
-		uploads, isTruncated, err := client.ListUploads(pageContext, query, afterUploadID)
-		cancel()
+		uploads, isTruncated, err := client.ListUploads(ctx, query, afterUploadID)
 		if err != nil {
 			return fmt.Errorf("list uploads of bucket %d: %w", bucketID, err)
 		}

@@ -212,3 +212,33 @@ func TestScanThatLosesControlExpiresNothing(t *testing.T) {
 		f.requireVersionIDs(2, 1)
 	})
 }
+
+func TestJobThatKeepsFailingIsReportedUntilItSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := indextest.NewSource(1)
+		source.ModifyHeader(func(header *clusterpb.Header) { header.Settings = cluster.DefaultSettings() })
+		failures := new(maintenance.JobFailures)
+		runner := maintenance.NewRunner(maintenance.Dependencies{Source: source, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler), JobFailures: failures})
+		defer runner.Close()
+		results := make(chan error)
+		scheduleWithConfirmedTime(runner, "expire", func(ctx context.Context, _ time.Time) error {
+			select {
+			case err := <-results:
+				return err
+			case <-ctx.Done():
+				return nil
+			}
+		})
+		timeout := errors.New("timeout")
+		for i, round := range []struct {
+			err      error
+			expected []string
+		}{{timeout, nil}, {nil, nil}, {timeout, nil}, {timeout, []string{"expire: timeout"}}, {cluster.ErrDeletionsSuspended, nil}} {
+			results <- round.err
+			synctest.Wait()
+			if actual := failures.List(); !slices.Equal(actual, round.expected) {
+				t.Errorf("the failures after round %d are %q, expected %q", i, actual, round.expected)
+			}
+		}
+	})
+}
