@@ -28,6 +28,7 @@ func Main() {
 	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
+	settleTimeout := flag.Duration("settle-timeout", 15*time.Minute, "longest wait for the first checkpoints of the new ranges, which an old cluster has long written")
 	harness.RunMain(&options, func(ctx context.Context) error {
 		if *rangeCount < 1 {
 			return fmt.Errorf("-ranges is %d, expected at least 1", *rangeCount)
@@ -37,9 +38,30 @@ func Main() {
 			if err != nil {
 				return err
 			}
+			if err := waitForCheckpoints(ctx, c, *settleTimeout); err != nil {
+				return err
+			}
 			return measureSteps(ctx, c, steps, *pause)
 		})
 	})
+}
+
+// waitForCheckpoints returns once the index stores have stopped writing checkpoints, or after timeout.
+func waitForCheckpoints(ctx context.Context, c *harness.Cluster, timeout time.Duration) error {
+	const sampleDuration, maxIdleCheckpointCount = 3 * time.Second, 10
+	for startTime := time.Now(); ; {
+		firstSeconds, firstErr := harness.SumProcessorSeconds(c.Nodes)
+		growth, duration, err := harness.MeasureMetrics(ctx, c.Nodes, func() error { time.Sleep(sampleDuration); return nil })
+		lastSeconds, lastErr := harness.SumProcessorSeconds(c.Nodes)
+		if err := errors.Join(firstErr, err, lastErr); err != nil {
+			return err
+		}
+		if count := growth[`tristore_backup_checkpoints_total{store="index"}`]; count <= maxIdleCheckpointCount || time.Since(startTime) > timeout {
+			log.Printf("after %.0f s, the background has %.0f checkpoints/s and %.1f busy processors",
+				time.Since(startTime).Seconds(), count/duration.Seconds(), (lastSeconds-firstSeconds)/duration.Seconds())
+			return nil
+		}
+	}
 }
 
 // measureSteps continues after a step that fails. A missed target is reported, and is no failure.
