@@ -62,18 +62,6 @@ func ReadProcessorSeconds(member devcluster.NodeDescription) (float64, error) {
 	return time.Duration(processorTime.Nano()).Seconds(), err
 }
 
-// SumProcessorSeconds returns the CPU time that the processes of nodes have used.
-func SumProcessorSeconds(nodes []devcluster.NodeDescription) (total float64, err error) {
-	for _, member := range nodes {
-		seconds, err := ReadProcessorSeconds(member)
-		if err != nil {
-			return 0, err
-		}
-		total += seconds
-	}
-	return total, nil
-}
-
 // LogLoad logs the usage per PUT of measured, and its latencies.
 func (u Usage) LogLoad(measured *result.Result) {
 	u.Log("PUT", CountPuts(measured))

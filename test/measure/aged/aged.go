@@ -50,18 +50,49 @@ func Main() {
 func waitForCheckpoints(ctx context.Context, c *harness.Cluster, timeout time.Duration) error {
 	const sampleDuration, maxIdleCheckpointCount = 3 * time.Second, 10
 	for startTime := time.Now(); ; {
-		firstSeconds, firstErr := harness.SumProcessorSeconds(c.Nodes)
-		growth, duration, err := harness.MeasureMetrics(ctx, c.Nodes, func() error { time.Sleep(sampleDuration); return nil })
-		lastSeconds, lastErr := harness.SumProcessorSeconds(c.Nodes)
-		if err := errors.Join(firstErr, err, lastErr); err != nil {
+		used, err := measureUsage(ctx, c, func(context.Context) error { time.Sleep(sampleDuration); return nil })
+		if err != nil {
 			return err
 		}
-		if count := growth[`tristore_backup_checkpoints_total{store="index"}`]; count <= maxIdleCheckpointCount || time.Since(startTime) > timeout {
+		if count := used.growth[`tristore_backup_checkpoints_total{store="index"}`]; count <= maxIdleCheckpointCount || time.Since(startTime) > timeout {
 			log.Printf("after %.0f s, the background has %.0f checkpoints/s and %.1f busy processors",
-				time.Since(startTime).Seconds(), count/duration.Seconds(), (lastSeconds-firstSeconds)/duration.Seconds())
+				time.Since(startTime).Seconds(), count/used.duration.Seconds(), used.totalSeconds/used.duration.Seconds())
 			return nil
 		}
 	}
+}
+
+// usage is what the cluster has used during an action.
+type usage struct {
+	duration time.Duration
+	// These are the CPU times of all processes, and of the busiest, which bounds the duration on separate machines.
+	totalSeconds, busiestSeconds float64
+	growth                       map[string]float64
+}
+
+// measureUsage returns the usage also if action fails.
+func measureUsage(ctx context.Context, c *harness.Cluster, action func(context.Context) error) (used usage, err error) {
+	seconds := make([]float64, len(c.Nodes))
+	addSeconds := func(sign float64) error {
+		for i, member := range c.Nodes {
+			current, err := harness.ReadProcessorSeconds(member)
+			if err != nil {
+				return fmt.Errorf("read the CPU time of %s: %w", member.Name, err)
+			}
+			seconds[i] += sign * current
+		}
+		return nil
+	}
+	var actionErr error
+	used.growth, used.duration, err = harness.MeasureMetrics(ctx, c.Nodes, func() error {
+		actionErr = errors.Join(addSeconds(-1), action(ctx), addSeconds(1))
+		return nil
+	})
+	for _, nodeSeconds := range seconds {
+		used.totalSeconds += nodeSeconds
+		used.busiestSeconds = max(used.busiestSeconds, nodeSeconds)
+	}
+	return used, errors.Join(actionErr, err)
 }
 
 // measureSteps continues after a step that fails. A missed target is reported, and is no failure.
@@ -69,18 +100,17 @@ func measureSteps(ctx context.Context, c *harness.Cluster, steps []step, pause t
 	var failures []error
 	for _, measured := range steps {
 		time.Sleep(pause)
-		firstSeconds, firstErr := harness.SumProcessorSeconds(c.Nodes)
-		growth, duration, err := harness.MeasureMetrics(ctx, c.Nodes, func() error { return measured.run(ctx) })
-		lastSeconds, lastErr := harness.SumProcessorSeconds(c.Nodes)
+		used, err := measureUsage(ctx, c, measured.run)
 		outcome := "met"
-		if err = errors.Join(err, firstErr, lastErr); err != nil {
+		if err != nil {
 			outcome = "FAILED"
 			failures = append(failures, fmt.Errorf("%s: %w", measured.name, err))
-		} else if duration > measured.target {
+		} else if used.duration > measured.target {
 			outcome = "missed"
 		}
-		log.Printf("%-32s %6.2f s, %6.1f s of CPU, %8.0f Raft messages, %5.0f elections; target %v %s", measured.name, duration.Seconds(), lastSeconds-firstSeconds,
-			growth[`tristore_replication_sent_messages_total{store="index"}`], growth[`tristore_replication_leaderships_total{store="index"}`], measured.target, outcome)
+		log.Printf("%-32s %6.2f s; CPU %5.1f s, busiest process %4.1f s; %8.0f Raft messages, %5.0f elections; target %v %s",
+			measured.name, used.duration.Seconds(), used.totalSeconds, used.busiestSeconds,
+			used.growth[`tristore_replication_sent_messages_total{store="index"}`], used.growth[`tristore_replication_leaderships_total{store="index"}`], measured.target, outcome)
 	}
 	return errors.Join(failures...)
 }
