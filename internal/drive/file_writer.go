@@ -51,6 +51,7 @@ type fileWriter struct {
 	allocatedSize int64
 	// The evidence for checkFile and checkSyncedBlock, since the file was opened.
 	modificationTime int64
+	lastCheckTime    time.Time
 	lastWriteEnd     uint32
 	firstKnownBlock  uint32 // The lowest block that was written or verified.
 }
@@ -171,8 +172,12 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 
 // writeAndSync allocates the file first, so that each write is durable by itself.
 func (w *fileWriter) writeAndSync(batch []operation) error {
-	if err := w.checkFile(); err != nil {
-		return err
+	needsCheck := drivefs.FileIOMode == 0 || time.Since(w.lastCheckTime) >= time.Second
+	if needsCheck {
+		w.lastCheckTime = time.Now()
+		if err := w.checkFile(); err != nil {
+			return err
+		}
 	}
 	if err := w.openOrCreateFile(batch[0].class); err != nil {
 		return err
@@ -211,7 +216,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		parts = parts[:0]
 		w.lastWriteEnd, w.firstKnownBlock = nextBlock, min(w.firstKnownBlock, firstBlock)
 	}
-	if err := w.syncPath(); err != nil {
+	if err := w.syncPath(); err != nil || !needsCheck {
 		return err
 	}
 	return w.refreshStatus()
