@@ -51,7 +51,6 @@ type fileWriter struct {
 	allocatedSize int64
 	// The evidence for checkFile and checkSyncedBlock, since the file was opened.
 	modificationTime int64
-	lastCheckTime    time.Time
 	lastWriteEnd     uint32
 	firstKnownBlock  uint32 // The lowest block that was written or verified.
 }
@@ -172,12 +171,8 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 
 // writeAndSync allocates the file first, so that each write is durable by itself.
 func (w *fileWriter) writeAndSync(batch []operation) error {
-	needsCheck := drivefs.FileIOMode == 0 || time.Since(w.lastCheckTime) >= time.Second
-	if needsCheck {
-		w.lastCheckTime = time.Now()
-		if err := w.checkFile(); err != nil {
-			return err
-		}
+	if err := w.checkFile(); err != nil {
+		return err
 	}
 	if err := w.openOrCreateFile(batch[0].class); err != nil {
 		return err
@@ -216,7 +211,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		parts = parts[:0]
 		w.lastWriteEnd, w.firstKnownBlock = nextBlock, min(w.firstKnownBlock, firstBlock)
 	}
-	if err := w.syncPath(); err != nil || !needsCheck {
+	if err := w.syncPath(); err != nil {
 		return err
 	}
 	return w.refreshStatus()

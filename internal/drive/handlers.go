@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
@@ -160,7 +159,7 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 }
 
 func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-	allowCache := call.class == ClassClient && (drivefs.FileIOMode != 0 || call.drive.readHistory.recordRead(call.key, call.FirstBlock))
+	allowCache := call.class == ClassClient && call.drive.readHistory.recordRead(call.key, call.FirstBlock)
 	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, allowCache)
 	if err == nil {
 		err = states.Err(call.FirstBlock)

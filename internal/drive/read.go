@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -29,11 +28,7 @@ func (d *drive) read(ctx context.Context, class Class, readID uint64, key fileKe
 	d.metrics.readBytes[class].Add(float64(byteCount))
 
 	blocks := buffer.Get(byteCount)
-	if allowCache && drivefs.FileIOMode != 0 {
-		if states, err := d.readWithCachedDescriptor(key, firstBlock, blocks.Bytes); err == nil && states.AllValid() {
-			return blocks, states, nil
-		}
-	} else if allowCache {
+	if allowCache {
 		if states, err := d.readFile(key, drivefs.ModeReadCached, firstBlock, blocks.Bytes); err == nil && states.AllValid() {
 			return blocks, states, nil
 		}
@@ -150,24 +145,4 @@ func (d *drive) measureShardBytes() {
 	if err != nil && !errors.Is(err, ErrUnavailable) {
 		d.logger.Warn("shard files could not be listed", "error", err)
 	}
-}
-
-type descriptorKey struct {
-	drive *drive
-	file  fileKey
-}
-
-// cachedDescriptors has no eviction and no invalidation, which a real implementation needs for deleted files.
-var cachedDescriptors sync.Map
-
-func (d *drive) readWithCachedDescriptor(key fileKey, firstBlock uint32, blocks []byte) (BlockStates, error) {
-	cached, isCached := cachedDescriptors.Load(descriptorKey{d, key})
-	if !isCached {
-		file, err := d.filesystem.Open(key.path(), drivefs.ModeRead)
-		if err != nil {
-			return nil, err
-		}
-		cached, _ = cachedDescriptors.LoadOrStore(descriptorKey{d, key}, file)
-	}
-	return d.readBlocks(cached.(drivefs.File), key, firstBlock, blocks)
 }

@@ -70,11 +70,6 @@ var idleAIOContexts struct {
 
 // transferVector is preadv or pwritev, according to opcode. Like them it may transfer fewer bytes than parts have.
 func transferVector(opcode uint16, descriptor int, parts [][]byte, offset int64) (int, error) {
-	if (FileIOMode == fileIOModeRing || FileIOMode == 3) && opcode == aioReadVector {
-		return transferWithRing(ringReadVector, descriptor, parts, offset)
-	} else if (FileIOMode == fileIOModeRing || FileIOMode == 3) {
-		return transferWithRing(ringWriteVector, descriptor, parts, offset)
-	}
 	context, err := acquireAIOContext()
 	if err != nil {
 		return 0, err
@@ -150,12 +145,7 @@ func (c *aioContext) runTransfer(opcode uint16, descriptor int, parts [][]byte, 
 		flags: aioSignalsEventFD, eventDescriptor: uint32(c.eventDescriptor),
 	}
 	controlBlock := &c.controlBlock
-	var errno syscall.Errno
-	if FileIOMode == fileIOModeRawAIO {
-		_, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&controlBlock)))
-	} else {
-		_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&controlBlock)))
-	}
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&controlBlock)))
 	if errno == unix.EAGAIN { // The kernel could not allocate the request.
 		return 0, syscall.ENOMEM
 	}
