@@ -413,6 +413,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The cost of a wake-up](wake-ups.md)
 - [GOMAXPROCS follows the load](adaptive-gomaxprocs.md)
 - [The storage path with one processor](storage-path.md)
+- [What a PUT still costs](cpu-per-put.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
 - [The master key and the key ring](master-key.md)

@@ -41,3 +41,18 @@ Such a process then looks idle again, and would saturate once a second. So the w
 
 The runtime measures one wait in eight. One preempted thread made a single sample look saturated, so two consecutive samples are needed.
 The connection storm of a starting cluster still raises most nodes for a few seconds, which a short benchmark includes.
+
+## The cases that an earlier attempt lost
+
+[An earlier scaling](processor-count.md) followed an average, lost 16% of the rate of small PUTs, and raised the p99 through one endpoint by two thirds. This one rises at the first sample,
+and keeps 70% in reserve. Twelve nodes on 24 AMD EPYC processors, with drives in memory, in three alternating runs:
+
+| | Fixed at 4 | Adaptive |
+| --- | --- | --- |
+| PUT/s of 4 KiB, with 1,024 in flight | 44,212; 55,445; 56,598 | 55,782; 57,289; 56,298 |
+| The main job at 2,000 PUT/s through one endpoint: µs per PUT | 2,012; 2,027; 2,243 | 1,877; 1,871; 2,161 |
+| PUT p99, ms | 103; 116; 108 | 105; 114; 112 |
+| GET p99, ms | 53; 77; 71 | 65; 75; 75 |
+
+The first fixed run was the machine's first, which probably explains its rate. A nearly idle gateway pays a little, because it hashes and encodes on one processor. In two pairs on four busy cores,
+the median of three PUTs of 8 MiB per second rose from 60 and 54 ms to 62 and 59, and that of 160 KB went from 6.0 and 4.9 to 5.8 and 6.0.

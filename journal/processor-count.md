@@ -1,5 +1,7 @@
 # Processor count, TLS and other CPU costs of a PUT
 
+**Partly superseded:** a [later scaling](adaptive-gomaxprocs.md) of `GOMAXPROCS` was kept.
+
 ## Problem
 
 At 2,500 PUT/s of the main job on twelve development nodes, about 40% of the servers' samples were context

@@ -19,7 +19,8 @@ as a multiple of the client's. Each row from the second on includes the second. 
 | io_uring | 10.3; 10.8 | 60; 63 | 15.5 | 93 |
 | io_uring with `IOSQE_ASYNC` | 10.4; 10.3 | 66; 63 | 16.4; 16.9 | 92; 116 |
 
-No variant gains more than the spread of the first row, although each gives up the detection of a deleted or rolled-back file for a second. None was kept.
+No variant gains more than the spread of the first row, although each gives up the detection of a deleted or rolled-back file for a second. None was kept;
+the commit "Prototype io_uring and cached descriptors for shard files" has them.
 
 - I expected io_uring to silence the runtime's monitor thread. On storage nodes its switches fell only from 27 to 19 per PUT, and the other threads' rose. The monitor also wakes for every
   timer, and polls for as long as a goroutine runs.
