@@ -23,6 +23,17 @@ Only the chosen ones were built. The others were rejected by reasoning.
 
 ## Cost
 
+`scripts/benchmark-main-job` at 1,500 PUT/s, on 8 of 32 AMD EPYC cores, cc377a52 and 07ea5c9c alternately:
+
+| | Clear text | Encrypted |
+| --- | --- | --- |
+| Server CPU per operation, µs | 2,915; 2,070; 1,857; 1,934 | 2,134; 1,936; 1,855; 1,938 |
+| PUT p50, ms | 101; 85; 85; 85 | 85; 87; 85; 87 |
+| GET p50, ms | 37; 33; 33; 33 | 33; 32; 32; 33 |
+
+The first runs were disturbed. The last two pairs differ by 0.2% at most, but runs of one commit differ by 4%, so this does not resolve the limit of 3%.
+A run took 1.3 s longer, because a new cluster archives its first key before it is ready.
+
 On the tree of commit 261b4f9, with the second buffer: `measure cost -rate 800 -warm-up 4s -window 12s` (2,400 PUT/s, 32 AMD EPYC cores, drives in memory), f01ec36 and 2e13dcd alternately:
 
 | | Clear text | Encrypted |
@@ -45,6 +56,16 @@ The first run was disturbed. Without it, the medians differ by 1.5% in all, and 
 A recovery finds the repacked copies of lost locators by their checksum seeds, and otherwise by the ETag, which ciphertext never matches. It now decrypts with the row's keys,
 through the decoder of GET. Authentication also rejects a wrong order at its first part, without part checksums: eight parts in reverse order match, which fails in clear text.
 The command needs `master-key.json` only for that search, and fails without it, because the release would delete the copies.
+
+## Checks
+
+- The 16 SSE-S3 tests of ceph/s3-tests that are in scope pass on real processes.
+- The upgrade from 0.4.0 under load, with a rollback, `master-key create` and `master-key rotate`, passed with 75,289 checked operations.
+- Three rotations under load, each followed by the kill of a site, and then a recovery from empty index directories, lost nothing in three runs of about 23,000 operations.
+  The first run still failed: during the recovery, the scrubber logged an undecodable object extent. Its files were not kept, and the cause is not proved.
+  The likely one needs no encryption: with a `quarantine_period` of 1 s, control's log can lose both the quarantine and the deletion of an extent.
+- A test built a multipart row without envelopes, and its GET returned ciphertext. A read now requires that the records have the stored size which the row implies.
+- Three tests of short erasure periods relied on changing the period before the first spare extents were allocated, which the slower start reversed. Those spares now count from the change.
 
 ## Limits
 
