@@ -3,7 +3,7 @@
 ## Target and result
 
 The target was half of 0.4.0's processor time per PUT, and twice its highest rate. **Both are missed.** Two clusters ran side by side, each with 42 processes on 8 of 32 AMD EPYC
-processors, three gateways, 18+18, drives in memory and 20 ms between sites. Each window had 6 s. The first run overloaded all four clusters, whose memory the machine had never touched.
+processors, three gateways, 18+18, drives in memory and 20 ms between sites. Each window had 6 s. The first run overloaded all four clusters, probably because the machine had not touched that memory yet.
 
 | | 0.4.0 | With the changes below |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ The new code also does more: it encrypts at rest, which took 114 µs in one prof
 | [io_uring, cached descriptors, fewer checks](storage-path.md) | None measurable; not kept | Two runs |
 
 By the code, an uploaded byte is now copied 6 times in place of 15: from the client's socket, into the units, and twice each into and out of the nodes' sockets. The other moves are passes of AES-GCM.
-A drive in memory adds two. The five passes of CRC32C remain. Each runs on bytes that are in the cache, and each covers another stretch of the path.
+A drive in memory adds two. The five passes of CRC32C remain. One covers the records, two the units at the gateway, and two the units that reach the drives. All but the first now follow another pass over the same bytes.
 
 ## Profile
 
@@ -45,7 +45,7 @@ The last run at 2,800 PUT/s, in µs per PUT, reads included:
 | Allocation, GC, stacks and page faults | 100 | |
 | Other | 78 | |
 
-The work on bytes alone, which is the sockets, the cipher, the shard files and the four passes, takes 1,270 µs here. That is nearly half of 0.4.0's total, so no work on the rest can reach the target on this machine.
+The sockets, the cipher, the shard files and the four passes take 1,270 µs here, mostly in proportion to the bytes. Half of 0.4.0's total in that run is 1,345, so work on the rest alone cannot reach the target on this machine.
 The floor of 735 µs assumed a cipher of 10 GB/s and copies between warm caches.
 
 ## The next bottleneck
