@@ -238,11 +238,16 @@ func TestRecoveryMergesAKeyThatOnlyADiscardedHistoryHas(t *testing.T) {
 			t.Fatalf("the served history gave %+v, expected an error, because it lacks cluster key %016x", result, f.clusterKeyID)
 		}
 		f.WipeIndexDisks(f.voters...)
-		f.WriteMasterKey(f.GetMasterKey())
 		f.Start(f.voters...)
 		client := f.NewRecoveryClient()
 		defer client.Close()
 		client.HistoryMs = recovery.LatestHistoryMs
+		// Only the merged ring shows that the former file does not suffice.
+		if _, err := client.Recover(t.Context()); err == nil || !strings.Contains(err.Error(), f.GetMasterKey().ID().String()) {
+			t.Fatalf("with the former key file, the recovery gave error %v, expected one that names master key %v", err, f.GetMasterKey().ID())
+		}
+		f.WriteMasterKey(f.GetMasterKey())
+		time.Sleep(keyReportDelay)
 		_, err := client.Recover(t.Context())
 		requireNoError(t, err)
 		f.requireKeys(0, f.objectKeys, nil)
