@@ -28,7 +28,7 @@ The development link could not show this: its queue was unbounded and lost nothi
 | All of the above | 834 of 2,902 | 1,331 of 1,331 | 1,205 of 1,210 | 793 of 793; 422 ms | 29 |
 | The same, again | 697 of 2,850 | 1,289 of 1,339 | 1,145 of 1,156 | 810 of 810; 223 ms | 10 |
 
-By their mean sizes, the PUTs and GETs of those two bursts used 93 and 84% of the links.
+By their mean sizes, the PUTs and GETs of those two bursts used 93 and 84% of the links. After a burst of ten times the base load, 1,193 of 1,194 PUTs succeeded in the next 30 s, and then all, with a p99 of 195 ms.
 
 The test in virtual time then failed in one of ten runs. At the start of a burst, the last answers to an earlier stripe counted as proof that the other sites were alive, although
 they then answered nothing either. A site is now silent only while no other has been waiting just as long.
@@ -50,3 +50,16 @@ The base is now the fastest unit to the most distant site, which a drop-tail que
 | A connection's send queue | 32 MiB | Calls leave at their timeout, and units when their stripe is aborted |
 | A drive's writes | 64 MiB | **Is written.** A gateway has at most one window there |
 | A drive's reads | The limiter of reads | Is cancelled by a message |
+
+## Still open: large objects on such links
+
+The overload also ends with large objects, but more slowly, and the burst wastes much of the links. The link's scheduler lets each gateway have 2 MiB of them in flight in each direction, which is again
+more than these links queue. One run each; the base load is 35 PUT/s of the photo mix, and the burst five times that.
+
+| Least window of large objects | Small PUTs in the burst | Small GETs in the burst | Small PUTs in the next 10 s | In the 15 s after that; p99 |
+| --- | --- | --- | --- | --- |
+| **2 MiB** | 287 of 2,553 | 796 of 1,147 | 196 of 365 | 490 of 499; 3.4 s |
+| 128 KiB | 413 of 2,620 | 1,068 of 1,177 | 285 of 317 | 473 of 473; 3.0 s |
+
+Before the burst, p99 was already 0.8 and 0.5 s, because one video occupies these links for seconds. The smaller window was not kept: that window also yields to the queues of drives, and it was not tried on hard disks.
+It should fall below 2 MiB only for a delay in the network, which needs the time at the drive in the responses to client reads. Admitted large uploads also keep their guaranteed share, and are never shed once they have a stripe.
