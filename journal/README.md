@@ -339,6 +339,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A hot key](hot-key.md)
 - [The HTTP server](http-server.md)
 - [The cost of an index commit](index-commit-path.md)
+- [The latency of each operation, and the CPU time of deletions](operation-latency.md)
 - [The latency of CompleteMultipartUpload](completion-latency.md)
 - [A commit that is answered in the gateway's site](follower-commit.md)
 - [Hedged index reads, and the extra round trip of GETs](hedged-index-reads.md)

@@ -79,6 +79,6 @@ With 432 gateways a batch has about one mutation, so waiting at a follower adds 
 | With them | 2.3; 2.3 |
 | A store declines above its target of 2,500 requests a second, and the gateway then pauses for 3 s | 2.3 |
 | Also one cross-check per entry, not per command | 2.3 |
-| **It declines above a quarter of its target** | 1.9 (measured at 30%) |
+| **It declines above a quarter of its target** | 2.0, with other changes since; 1.9 at 30% |
 
 A cell near its capacity therefore commits mostly at the old latency.
