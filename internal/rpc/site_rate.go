@@ -69,9 +69,9 @@ type siteRate struct {
 	basePeriodTime                       time.Time
 }
 
-// computeDelay deducts the time since its last call from debtBytes, and returns the delay until next may start.
-func (r *siteRate) computeDelay(next Transfer, now time.Time) time.Duration {
-	bytesPerSecond, elapsed := max(r.bytesPerSecond*math.Exp(-r.lastDelay/dampingDelay), minSiteRate, float64(next.MinBytesPerSecond)), now.Sub(r.debtTime)
+// computeDelay deducts the time since its last call from debtBytes, and returns the delay until the next transfer may start.
+func (r *siteRate) computeDelay(minBytesPerSecond uint64, now time.Time) time.Duration {
+	bytesPerSecond, elapsed := max(r.bytesPerSecond*math.Exp(-r.lastDelay/dampingDelay), minSiteRate, float64(minBytesPerSecond)), now.Sub(r.debtTime)
 	r.debtTime = now
 	if r.bytesPerSecond >= maxSiteRate {
 		return 0
@@ -160,13 +160,24 @@ func (q *transferQueue) findStartableLocked(now time.Time) (index int, delay tim
 		}
 		rate := q.siteRates[transfer.Site]
 		q.startProbeLocked(rate, transfer.NodeID, now)
-		siteDelay := rate.computeDelay(transfer, now)
+		siteDelay := rate.computeDelay(q.findMinRateLocked(transfer.Site), now)
 		if siteDelay == 0 {
 			return index, 0
 		}
 		delay = min(delay, siteDelay)
 	}
 	return -1, delay
+}
+
+// findMinRateLocked returns the highest MinBytesPerSecond of the transfers that wait for site. The earlier ones inherit it,
+// because overdue transfers without a minimum would otherwise delay a rebuild at minSiteRate.
+func (q *transferQueue) findMinRateLocked(site int) (minBytesPerSecond uint64) {
+	for _, waiting := range q.waiting {
+		if waiting.transfer.Site == site {
+			minBytesPerSecond = max(minBytesPerSecond, waiting.transfer.MinBytesPerSecond)
+		}
+	}
+	return minBytesPerSecond
 }
 
 func (q *transferQueue) recordStartLocked(transfer Transfer) {

@@ -86,3 +86,27 @@ func TestNodesTogetherTakeOnlySpareCapacityOfSiteLink(t *testing.T) {
 		}
 	}
 }
+
+func TestMinimumRateAppliesToEarlierTransfersOfTheSite(t *testing.T) {
+	const earlierCount, minBytesPerSecond = 16, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := newScheduler(newMetrics(nil).linkWaitSeconds)
+		scheduler.SetProbe(func(uint32, func(error)) bool { return false })
+		scheduler.queues[PriorityBackground][Receive].siteRates[1] = &siteRate{bytesPerSecond: minSiteRate}
+		runTransfer := func(minBytesPerSecond uint64) {
+			transfer := Transfer{Priority: PriorityBackground, Direction: Receive, Site: 1, ByteCount: 1 << 20, Deadline: time.Now(), MinBytesPerSecond: minBytesPerSecond}
+			if grant, err := scheduler.Acquire(t.Context(), transfer); err == nil {
+				grant.Discard()
+			}
+		}
+		for range earlierCount {
+			go runTransfer(0)
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		runTransfer(minBytesPerSecond)
+		if waitTime := time.Since(startTime); waitTime > 7*time.Second {
+			t.Errorf("a transfer with a minimum of 4 MiB/s waited %v behind %d MiB, expected at most 7s", waitTime, earlierCount)
+		}
+	})
+}

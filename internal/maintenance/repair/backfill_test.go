@@ -1,12 +1,15 @@
 package repair
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
@@ -54,8 +57,8 @@ func TestBackfillDoesNotReadTheAcknowledgedPrefix(t *testing.T) {
 		readCount := countShardReads(f.Nodes)
 		f.Network.Heal()
 		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
-		if readCount.Load() > 3 {
-			f.Errorf("%d reads, expected at most the triple and the last acknowledged block", readCount.Load())
+		if readCount.Load() > 4 {
+			f.Errorf("%d reads, expected at most the triple and two of the last acknowledged block", readCount.Load())
 		}
 		f.requireValidShard(stored, 3)
 	})
@@ -81,4 +84,62 @@ func TestBackfillRestoresPrefixThatWasLostOrDamaged(t *testing.T) {
 			})
 		})
 	}
+}
+
+// truncateShard rolls the file of slot back to blockCount blocks.
+func (f *fixture) truncateShard(stored *storedExtent, slot int, blockCount uint32) {
+	file, err := f.FindNode(stored.Id, slot).Memory.Open(drive.ShardFilePath(stored.Id, slot), drivefs.ModeWrite)
+	f.requireNoError(err)
+	f.requireNoError(errors.Join(file.Truncate(int64(blockCount)*drive.BlockSize), file.Close()))
+}
+
+// A restarted or new maintainer knows nothing of earlier attempts, and the success of another slot also discards them.
+func TestBackfillOfRolledBackFileSurvivesRestartOfMaintainer(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored, _ := f.writeSkippedExtent()
+		time.Sleep(5 * time.Minute) // The drive closes the file.
+		f.truncateShard(stored, 3, windowBlocks)
+		f.Network.Heal()
+		f.restartMaintainer()
+		resume := f.pauseAt(PointBeforeRecord)
+		time.AfterFunc(time.Millisecond, resume)
+		f.restartMaintainer()
+		f.requireValidShard(stored, 3)
+	})
+}
+
+func (f *fixture) restartMaintainer() {
+	clusterMap := f.Source.Map()
+	maintainerID := clusterMap.GroupMaintainer(clusterMap.Groups[1])
+	f.services[maintainerID].Close()
+	f.startRepair(f.Nodes[slices.IndexFunc(f.Nodes, func(node *drivetest.Node) bool { return node.ID == maintainerID })])
+}
+
+// Another maintainer has found the rollback, and has written the last acknowledged block but not an earlier one.
+func TestBackfillIsNotRecordedAfterItsPrefixWasInvalidated(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored, _ := f.writeSkippedExtent()
+		f.Network.Heal()
+		resume := f.pauseAt(PointBeforeRecord)
+		f.corruptBlock(stored, 3, 1)
+		_, err := cluster.ModifyExtent(f.Context(), f.table, f.getRow(stored), func(row *clusterpb.Extent) bool {
+			row.InvalidateSlots(erasure.SlotSetOf(3))
+			return true
+		})
+		f.requireNoError(err)
+		resume()
+		f.requireValidShard(stored, 3)
+	})
+}
+
+func TestShortBackfillPrecedesRebuildOfWholeShards(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored, _ := f.writeSkippedExtent()
+		f.replaceSlots(1, 7, 11)
+		for row := f.getRow(stored); row.Id < stored.Id+3; row.Id++ {
+			if planned := planTask(f.Source.Map(), row, 0); planned.slot != 3 {
+				f.Errorf("extent %#x starts with slot %d, expected the skipped slot 3", row.Id, planned.slot)
+			}
+		}
+	})
 }

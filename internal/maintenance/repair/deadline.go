@@ -14,6 +14,8 @@ import (
 const (
 	// minRebuildBytesPerSecond is the rate of a node's rebuilds on a saturated link if their deadline needs less.
 	minRebuildBytesPerSecond = 512 << 10
+	// minZeroMarginBytesPerSecond is that rate for a stripe that the next loss makes unreadable.
+	minZeroMarginBytesPerSecond = 4 << 20
 	// criticalSpeedup divides the deadline of a stripe that is close to unreadable.
 	criticalSpeedup = 16
 	// slotRateLifetime is how long a slot counts toward the rate of its node after a request for it.

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/test/harness/poll"
@@ -131,6 +132,20 @@ func (f *fixture) delayProbes(sites ...uint32) {
 	}
 }
 
+// waitForCongestion runs background transfers of destination until its rates with sites are at their minimum.
+func (f *fixture) waitForCongestion(destination *drivetest.Node, stored *storedExtent, sites ...uint32) {
+	scheduler := destination.Transport.Scheduler()
+	for _, site := range sites {
+		transfer := rpc.Transfer{Priority: rpc.PriorityBackground, Direction: rpc.Receive, Site: int(site), NodeID: f.FindNode(stored.Id, int(site)).ID}
+		f.waitUntil("the site is congested", func() bool {
+			grant, err := scheduler.Acquire(f.Context(), transfer)
+			f.requireNoError(err)
+			grant.Discard()
+			return scheduler.IsSiteCongested(int(site))
+		})
+	}
+}
+
 // measureCongestedRebuild returns the virtual time of the rebuild of a slot of 20 MB in site 0, and its bytes between sites per byte.
 func measureCongestedRebuild(t *testing.T, deadline time.Duration, congestedSites ...uint32) (duration time.Duration, interSiteRatio float64) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
@@ -138,16 +153,7 @@ func measureCongestedRebuild(t *testing.T, deadline time.Duration, congestedSite
 		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 40)...)
 		destination := f.addNode(0)
 		f.delayProbes(congestedSites...)
-		scheduler := destination.Transport.Scheduler()
-		for _, site := range congestedSites { // Earlier background work has found the congestion.
-			transfer := rpc.Transfer{Priority: rpc.PriorityBackground, Direction: rpc.Receive, Site: int(site), NodeID: f.FindNode(stored.Id, int(site)).ID}
-			f.waitUntil("the site is congested", func() bool {
-				grant, err := scheduler.Acquire(f.Context(), transfer)
-				f.requireNoError(err)
-				grant.Discard()
-				return scheduler.IsSiteCongested(int(site))
-			})
-		}
+		f.waitForCongestion(destination, stored, congestedSites...)
 		startTime := time.Now()
 		f.table.ReplaceSlot(1, 0, destination.Address().DriveID)
 		f.requireRestored(stored, erasure.SlotSet{})
@@ -204,5 +210,23 @@ func TestExpiredSumIsRequestedAgain(t *testing.T) {
 			f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
 		}
 		f.requireRestored(stored, erasure.SlotSet{})
+	})
+}
+
+func TestRebuildAtMarginZeroHasHigherMinimumRate(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 40)...)
+		destination := f.addNode(0)
+		f.cutOffSite(2)
+		f.Network.Isolate(f.FindNode(stored.Id, 4).ID)
+		f.Source.Update(&clusterpb.MapUpdate{Nodes: []*clusterpb.Node{{Id: f.FindNode(stored.Id, 4).ID, Site: 1, Down: true}}})
+		f.delayProbes(0, 1)
+		f.waitForCongestion(destination, stored, 0, 1)
+		startTime := time.Now()
+		f.table.ReplaceSlot(1, 0, destination.Address().DriveID)
+		f.requireRestored(stored, erasure.SlotSet{})
+		if duration := time.Since(startTime); duration > 12*time.Second {
+			f.Errorf("the rebuild of 20 MB took %v, expected at most 12s", duration)
+		}
 	})
 }

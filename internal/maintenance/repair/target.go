@@ -37,7 +37,11 @@ func (s *Service) parseTarget(message *repairpb.Target) (*target, error) {
 	clusterMap := s.config.Source.Map()
 	t.drives, t.site = s.drives, int(clusterMap.Nodes[s.config.Transport.NodeID()].GetSite())
 	if t.Priority != copyPriority && clusterMap.Supports(release.BackgroundOrder) {
-		t.drives = s.drives.WithMargin(int(t.Priority)).WithMinRate(max(t.MinBytesPerSecond, minRebuildBytesPerSecond))
+		minRate := max(t.MinBytesPerSecond, minRebuildBytesPerSecond)
+		if t.Priority <= 0 {
+			minRate = max(minRate, minZeroMarginBytesPerSecond)
+		}
+		t.drives = s.drives.WithMargin(int(t.Priority)).WithMinRate(minRate)
 	}
 	for slot := range t.geometry.Slots().All() {
 		if t.DriveIds[slot] != 0 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,19 +75,25 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 		return t
 	}
 	// Extents start at different slots, so that all replaced drives of a group are written at once.
-	// A slot whose triple is whole raises the margin soonest.
+	// The slot that needs the fewest source blocks raises the margin soonest.
 	available := t.online.Subtract(row.MissingSlots())
 	needsPartialSums := func(slot int) bool { return !erasure.Geometry(row.Geometry).CanDecodeLocally(slot, available) }
-	candidates := slices.DeleteFunc(slices.Clone(slots), needsPartialSums)
-	if len(candidates) == 0 || failureCount > 0 {
-		candidates = slots
+	countSourceBlocks := func(slot int) uint64 {
+		sourceCount := erasure.SiteCount - 1
+		if needsPartialSums(slot) {
+			sourceCount = max(erasure.Geometry(row.Geometry).DataShards(), erasure.SiteCount)
+		}
+		return uint64(sourceCount) * uint64(row.BlockCount-row.CountAcknowledgedBlocks(slot))
+	}
+	candidates := slots
+	if failureCount == 0 {
+		cheapest := slices.MinFunc(slots, func(a, b int) int { return cmp.Compare(countSourceBlocks(a), countSourceBlocks(b)) })
+		candidates = slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return countSourceBlocks(slot) > countSourceBlocks(cheapest) })
 	}
 	t.slot = candidates[(uint64(failureCount%stepCount)+row.Id)%uint64(len(candidates))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
 	t.priority, t.class = computeUrgency(row, t.online)
-	if failureCount == 0 { // A failure may be that of a file that has lost its prefix.
-		t.firstBlock = row.CountAcknowledgedBlocks(t.slot)
-	}
+	t.firstBlock = row.CountAcknowledgedBlocks(t.slot)
 	if needsPartialSums(t.slot) && t.firstBlock == 0 {
 		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
 	}
@@ -165,10 +172,33 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 	return total, nil
 }
 
+// checkAcknowledgedPrefix makes t start at block 0 if the file was rolled back or deleted. It first removes the prefix from
+// the row, because a rebuild can restore the last block of the prefix and fail to restore an earlier one.
+func (s *Service) checkAcknowledgedPrefix(ctx context.Context, t *task) error {
+	if t.firstBlock == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	states, err := s.drives.Verify(ctx, t.class, drive.Shard{Address: t.destination, ExtentID: t.row.Id, Slot: t.slot}, t.firstBlock-1, 1)
+	if err != nil || states.AllValid() {
+		return err
+	}
+	t.firstBlock = 0
+	_, err = cluster.ModifyExtent(ctx, s.config.Table, t.row, func(row *clusterpb.Extent) bool {
+		row.InvalidateSlots(erasure.SlotSetOf(t.slot))
+		return true
+	})
+	return err
+}
+
 // runTask returns the extent's new row, or nil if it no longer exists.
 func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
+	if err := s.checkAcknowledgedPrefix(ctx, t); err != nil {
+		return t.row, fmt.Errorf("check the acknowledged prefix: %w", err)
+	}
 	response, err := s.rebuildShard(ctx, t)
 	if err != nil {
 		return t.row, err
@@ -208,12 +238,12 @@ func markUnrecoverable(row *clusterpb.Extent) bool {
 	return true
 }
 
-// recordCompletion modifies row unless the group or the length has changed. clusterMap is at least as new as row, and
-// a later slot change gives the row a new revision, which rejects the update. response lacks at most lost stripes.
+// recordCompletion modifies row unless the group, the length or the acknowledged prefix has changed. clusterMap is at least as new as row,
+// and a later slot change gives the row a new revision, which rejects the update. response lacks at most lost stripes.
 func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent, response *repairpb.RebuildResponse) bool {
 	group, isSalvaged := clusterMap.Groups[t.group.Id], response.UndecodableBlockCount > 0
 	switch {
-	case group.Generation != t.group.Generation || row.BlockCount != t.row.BlockCount:
+	case group.Generation != t.group.Generation || row.BlockCount != t.row.BlockCount || row.CountAcknowledgedBlocks(t.slot) < t.firstBlock:
 		return false
 	case t.isCopy && group.Move.EqualVT(t.group.Move):
 		row.CopiedMoveId, row.IsCopySalvaged = group.Move.Id, isSalvaged
