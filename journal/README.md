@@ -380,6 +380,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Repacking](repacking.md)
 - [Rebuilding from the triple, and one order for background work](rebuild-order.md)
 - [Relayed triples, scheduled sums and short backfills](relayed-triples.md)
+- [A backfill recorded a file with a gap as complete](backfill-prefix.md)
 - [Repair beside clients](repair-pacing.md)
 - [Repair](repair.md)
 - [Replica states and the structure of package replication](replica-states.md)

@@ -21,7 +21,7 @@ I left out its class for urgent rewrites. An operation that yields to repair now
 
 At 80,000 PUT/s, backfills read 386 MB/s to write 4.6 ([where-the-time-goes.md](where-the-time-goes.md)). A writer seals an extent about a second after it skips a slot, so I infer that
 18 of those 84 bytes were sources, and the rest the verification of the whole file. Writing the tail first would have restored the redundancy early, but not the reported margin.
-The prefix is trusted like a complete slot. A report of damage, a replacement or any failed attempt verifies the whole file. In a test with shards of 4 MB, a backfill makes at most three reads.
+The prefix is trusted like a complete slot. A report of damage, a replacement or a [rollback](backfill-prefix.md) verifies the whole file. In a test with shards of 4 MB, a backfill makes at most four reads.
 It was not measured at full size.
 
 ## Against 0.4.0
