@@ -349,6 +349,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The load generator](load-generator.md)
 - [Local parity](local-parity.md)
 - [The index behind 200 gateways](many-gateways.md)
+- [Calls that visit every range](many-ranges.md)
 - [MD5 for the ETag](md5.md)
 - [Recovering the metadata from the data drives](metadata-recovery.md)
 - [The change log continues without control](spare-log-extents.md)

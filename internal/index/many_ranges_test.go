@@ -141,3 +141,35 @@ func TestListRangesIncludesRangesWithoutALeader(t *testing.T) {
 		}
 	})
 }
+
+// The ranges with entries are first reached by probes, whose limit is 1.
+func TestListingsAfterManyEmptyRangesHaveEveryEntry(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.split(listNumberedNames(0, 200, 1)...)
+		f.enableVersioning(f.client, 1)
+		names := []string{"00100/a", "00100/a", "00100/b", "00101", "00180/a", "00180/a", "00181/a"}
+		for i, name := range names {
+			f.put(name, uint64(i+1))
+			f.createUpload(name, fmt.Sprint("upload", i))
+		}
+		for delimiter, expected := range map[string][]string{"": names, "/": {"00100/", "00101", "00180/", "00181/"}} {
+			query := index.ListQuery{BucketID: bucketID, Delimiter: delimiter, Limit: 10}
+			objectNames, err := listAll(f.ctx, f.newClient(), query)
+			f.expectSuccess(err)
+			expectEqual(f, "objects", objectNames, slices.Compact(slices.Clone(expected)))
+			versions, _, err := f.newClient().ListVersions(f.ctx, index.VersionQuery{ListQuery: query})
+			f.expectSuccess(err)
+			uploads, _, err := f.newClient().ListUploads(f.ctx, query, nil)
+			f.expectSuccess(err)
+			var versionNames, uploadNames []string
+			for _, version := range versions {
+				versionNames = append(versionNames, version.Key)
+			}
+			for _, upload := range uploads {
+				uploadNames = append(uploadNames, upload.Key)
+			}
+			expectEqual(f, "versions", versionNames, expected)
+			expectEqual(f, "uploads", uploadNames, expected)
+		}
+	})
+}

@@ -14,6 +14,8 @@ import (
 	"github.com/tristore/tristore/test/harness"
 )
 
+const messageCountMetric = `tristore_replication_sent_messages_total{store="index"}`
+
 // step is one timed operation.
 type step struct {
 	name   string
@@ -28,7 +30,7 @@ func Main() {
 	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
-	settleTimeout := flag.Duration("settle-timeout", 15*time.Minute, "longest wait for the first checkpoints of the new ranges, which an old cluster has long written")
+	settleTimeout := flag.Duration("settle-timeout", 5*time.Minute, "longest wait for the checkpoints and snapshots that follow the splits")
 	harness.RunMain(&options, func(ctx context.Context) error {
 		if *rangeCount < 1 {
 			return fmt.Errorf("-ranges is %d, expected at least 1", *rangeCount)
@@ -38,7 +40,7 @@ func Main() {
 			if err != nil {
 				return err
 			}
-			if err := waitForCheckpoints(ctx, c, *settleTimeout); err != nil {
+			if err := waitUntilIdle(ctx, c, *settleTimeout); err != nil {
 				return err
 			}
 			return measureSteps(ctx, c, steps, *pause)
@@ -46,15 +48,16 @@ func Main() {
 	})
 }
 
-// waitForCheckpoints returns once the index stores have stopped writing checkpoints, or after timeout.
-func waitForCheckpoints(ctx context.Context, c *harness.Cluster, timeout time.Duration) error {
-	const sampleDuration, maxIdleCheckpointCount = 3 * time.Second, 10
+// waitUntilIdle returns once the index stores have nearly stopped writing checkpoints and sending messages, or after timeout.
+func waitUntilIdle(ctx context.Context, c *harness.Cluster, timeout time.Duration) error {
+	const sampleDuration, maxIdleCheckpointCount, maxIdleMessageCount = 3 * time.Second, 10, 3000
 	for startTime := time.Now(); ; {
 		used, err := measureUsage(ctx, c, func(context.Context) error { time.Sleep(sampleDuration); return nil })
 		if err != nil {
 			return err
 		}
-		if count := used.growth[`tristore_backup_checkpoints_total{store="index"}`]; count <= maxIdleCheckpointCount || time.Since(startTime) > timeout {
+		count := used.growth[`tristore_backup_checkpoints_total{store="index"}`]
+		if count <= maxIdleCheckpointCount && used.growth[messageCountMetric] <= maxIdleMessageCount || time.Since(startTime) > timeout {
 			log.Printf("after %.0f s, the background has %.0f checkpoints/s and %.1f busy processors",
 				time.Since(startTime).Seconds(), count/used.duration.Seconds(), used.totalSeconds/used.duration.Seconds())
 			return nil
@@ -110,7 +113,7 @@ func measureSteps(ctx context.Context, c *harness.Cluster, steps []step, pause t
 		}
 		log.Printf("%-32s %6.2f s; CPU %5.1f s, busiest process %4.1f s; %8.0f Raft messages, %5.0f elections; target %v %s",
 			measured.name, used.duration.Seconds(), used.totalSeconds, used.busiestSeconds,
-			used.growth[`tristore_replication_sent_messages_total{store="index"}`], used.growth[`tristore_replication_leaderships_total{store="index"}`], measured.target, outcome)
+			used.growth[messageCountMetric], used.growth[`tristore_replication_leaderships_total{store="index"}`], measured.target, outcome)
 	}
 	return errors.Join(failures...)
 }

@@ -1,0 +1,68 @@
+# Calls that visit every range
+
+## Problem
+
+Ranges never merge, so a bucket of 100 billion objects has about 56,000. Listings, changes of a bucket's configuration,
+DeleteBucket and the epoch floor sent one request per range, 32 at a time: 1.9 ms per range with sites 20 ms apart.
+At 20,000 ranges a page of uploads exceeded the 30 s of the expiry job, and at 36,000 PutBucketVersioning got 500. Health said `ok`.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A new method with which a store scans a span and merges its ranges' results | Not built. It needs its own digests, relays, retries and failover, and the Raft work per range is the same. |
+| More than 32 separate requests | Not built. Nothing bounds the queue in a store, and a listing would read a whole page ahead in every range. |
+| Empty pages | Not built. They move the round trips to the client, and only ListObjectsV2 can express them. |
+| Batches of the existing reads and commands | Chosen. Each range keeps its linearizable, cross-checked read and its digest, and stores of 0.4.0 serve the batches. |
+
+The parts:
+
+- **Routes.** One lookup per cell returns the routes of a span. A result that ends at an unknown boundary reloads them.
+- **Batches.** A leader gets 128 ranges per request, under a window of 2 to 32 requests that halves when one takes over 200 ms.
+- **Coverage.** The client uses a result only from its cursor to the end that the range itself reports.
+- **Probes.** A listing reads 8 ranges ahead with the limit 1 for each empty range that it has crossed. Only empty results are used,
+  because a limit of 1 can end within the versions of a key. Listings of full ranges send no probe.
+- **Range listings** ask the leaders, and the followers only about a span that the leaders' reports do not cover.
+  This sends a ninth of the reports, but `admin ranges` took as long as before at 5,000 ranges.
+- **No stored progress** for a configuration. A repeated change takes seconds of its 60, and a pending one has a finding.
+
+## The first version was slower than what it replaced
+
+At 5,000 ranges, ListMultipartUploads took 8.3 s in one run and 28 s in the next, and PutBucketVersioning 31 s and 24 s. At 2,500 they took 1.3 s and 3.0 s.
+The first guess, a quadratic loop, was wrong: the profile was flat. The metrics had **55,569 elections** in one listing.
+The burst made a leader slow, a slow store handed off every group that was awake, and the scan had woken all of them.
+The elections then made the next leader slow. One slow drive would have done the same during any long listing.
+
+With more than 128 awake replicas, a slow store now hands off only groups that had requests in three recent ticks.
+That change alone gave 1.3 s with 25 elections for the listing, and 3.7 s for the configuration.
+Suspending all hand-offs while many groups are awake was rejected: reads of old photos can keep them awake for good.
+
+## Measurements
+
+`test/measure aged` with one cell, sites 20 ms apart, and 12 processes on 4 processors of a busy machine. Runs are not alternated. In seconds:
+
+| Operation | 0.4.0, 5,000 ranges | 5,000 ranges, two runs | CPU of the busiest process | 10,000 ranges |
+| --- | --- | --- | --- | --- |
+| Listing, no cached routes | 9.4 | 1.7, 2.1 | 0.7 | 4.5 |
+| Listing | 9.3 | 1.3, 1.3 | 0.4 | 2.9 |
+| ListMultipartUploads | 9.3 | 1.3, 1.1 | 0.4 | 2.7 |
+| `admin ranges` | 0.5 | 0.9, 0.5 | 0.2 | 3.8 |
+| PutBucketVersioning | 7.8 | 3.7, 3.4 | 1.3 | 16.2 |
+| PutBucketLifecycleConfiguration | 7.4 | 2.5, 1.8 | 1.0 | 13.1 |
+| DeleteBucket | 36.1 | 9.1, 7.2 | 3.5 | 29.2 |
+
+0.4.0 waits for round trips, and the new code for the four processors. At 10,000 ranges, work left by the splits still took 2.6 of them.
+In virtual time, 1,000 ranges take 0.29 s for a listing, 0.12 s for a configuration and 0.57 s for DeleteBucket.
+
+**56,000 ranges were not run.** In four cells a store has 2.8 times the ranges of the 5,000 above. If its CPU time is linear in them and is spent on
+one processor, a listing takes 1.1 s (2.0 s without routes), a configuration 3.6 s and DeleteBucket 9.8 s. `admin ranges` is one node's work, 2 to 6 s.
+
+## What stands in the way
+
+- Every range costs a Raft round: at least 16 messages per read, and 50 to 70 when the processors are saturated.
+  Confirming all of a leader's quiescent groups with one message per peer would remove them.
+- DeleteBucket makes four passes, two of them commands.
+- Each snapshot that a store receives makes the change log copy the coverage of all its groups (`ImportState`, `takeWrites`).
+  A follower that fell behind the splits made the creation of 20,000 ranges crawl, and that run was ended at about 17,000.
+- The window belongs to one call, so concurrent scans add up in a store.
+- A listing with a delimiter still takes a round trip for each common prefix that spans several ranges.
