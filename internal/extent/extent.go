@@ -41,6 +41,8 @@ var (
 	ErrExtentDeleted = errors.New("extent was deleted")
 	// ErrSealUndecided reports that a recovery seal must wait for unreachable drives.
 	ErrSealUndecided = errors.New("extent cannot be sealed until more drives answer")
+	// ErrSealProvisional accompanies ErrSealUndecided if a provisional seal covers the known stripes meanwhile.
+	ErrSealProvisional = errors.New("the seal is provisional")
 	// ErrClosed reports a call on a closed Writer or a released Upload.
 	ErrClosed = errors.New("extent writer is closed")
 )

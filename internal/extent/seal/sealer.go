@@ -47,7 +47,7 @@ type attempt struct {
 
 // Seal fences the extent, finds the prefix that may have been acknowledged, records the seal and
 // returns the sealed row. It is idempotent and safe to run on several nodes at once, also while the
-// writer is alive. After ErrSealUndecided, retry later; the known stripes then normally have a provisional seal.
+// writer is alive. After ErrSealUndecided, retry later; with ErrSealProvisional, the known stripes have a provisional seal.
 func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
 	// The row is read after the map. A drive in the map that never held this extent is therefore in a
 	// slot that the row marks untrusted, and its "absent" proves nothing.
@@ -91,6 +91,9 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 // findSeal surveys the blocks after prefix, and returns the results of blockSurvey.findSeal.
 func (a *attempt) findSeal(ctx context.Context, prefix cluster.Seal) (cluster.Seal, []partialStripe, error) {
 	survey := a.surveyShards(ctx, prefix)
+	if a.row.HasProvisionalSeal {
+		survey.provisionalEnd = &a.row.BlockCount
+	}
 	untrusted := a.row.UntrustedSlots()
 	for slot, shard := range a.shards {
 		if untrusted.Contains(slot) || survey.unreachable.Contains(slot) && !a.clusterMap.IsDriveUsable(shard.DriveID) {

@@ -21,6 +21,9 @@ type blockSurvey struct {
 	failed      erasure.SlotSet     // The lost slots that still have their drive, which may yet return.
 	// prefix is a provisional seal whose blocks were not surveyed, or zero.
 	prefix cluster.Seal
+	// provisionalEnd is the length of the recorded provisional seal, or nil. The survey behind that seal has shown that the
+	// stripe at this block was not durable. Slots that were replaced or stopped since then do not refute that.
+	provisionalEnd *uint32
 }
 
 // sealReader performs the reads that findSeal needs beyond the survey.
@@ -156,6 +159,9 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		if err != nil {
 			return cluster.Seal{}, nil, fmt.Errorf("%w: extent %#x: %w", extent.ErrSealUndecided, extentID, err)
 		}
+		if s.provisionalEnd != nil && *s.provisionalEnd == seal.BlockCount {
+			stripe.mayBeDurable, stripe.mayBeLost = false, false
+		}
 		header := stripe.header
 		if stripe.verdict == verdictWait {
 			waitErr = cmp.Or(waitErr, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable",
@@ -163,7 +169,9 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		}
 		switch {
 		case stripe.verdict == verdictDrop, stripe.verdict == verdictWait && !stripe.mayBeDurable:
-			seal.IsProvisional = waitErr != nil
+			if seal.IsProvisional = waitErr != nil; seal.IsProvisional {
+				waitErr = fmt.Errorf("%w: %w", extent.ErrSealProvisional, waitErr)
+			}
 			seal.MayBeLost = stripe.mayBeLost && seal.BlockCount == 0
 			return seal, partial, waitErr
 		case header.BlockCount == 0:

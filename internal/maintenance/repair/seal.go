@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -60,7 +61,9 @@ func (s *Service) sealWithRetries(ctx context.Context, extentID uint64, limit *s
 		if attemptedVersion := findLastChange(clusterMap, groupID); attemptedVersion != version || delay == 0 {
 			version = attemptedVersion
 			delay = minSealRetryDelay
-			s.logFailure(ctx, "abandoned extent could not be sealed", err, "extent_id", extentID)
+			if !errors.Is(err, extent.ErrSealProvisional) { // That is the state of every open extent of an absent site's writers.
+				s.logFailure(ctx, "abandoned extent could not be sealed", err, "extent_id", extentID)
+			}
 		}
 		retryTime := time.Now().Add(delay)
 		for timing.Sleep(ctx, pollInterval) {
