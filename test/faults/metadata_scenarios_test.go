@@ -31,6 +31,24 @@ func (c *testCluster) findVoter(site int) *member {
 	})[0]
 }
 
+// It fails if the settings of the schedules delay a replacement for far longer than their faults last.
+func TestSpareReplacesTheOnlyAbsentVoterUnderLoad(t *testing.T) {
+	c, running := startMetadataScenario(t)
+	voter := c.findVoter(0)
+	c.stopNodes(syscall.SIGKILL, voter)
+	c.waitUntil(30*time.Second, func() error {
+		status := callAdmin(c, adminapi.GetStatus, adminapi.Empty{})
+		if slices.Contains(slices.Concat(status.Control.Voters, status.Index.Cells[0].Nodes), voter.Name) {
+			return fmt.Errorf("%s is still a voter", voter.Name)
+		}
+		return nil
+	})
+	c.startNodes(voter)
+	c.waitUntilReady(c.members...)
+	running.stop()
+	c.verifyHistory()
+}
+
 // The stores of one node return to an older state, except for their newest WALs. Pebble opens them,
 // with a gap in the applied commands.
 func TestStoreWithLostFlushesGivesNoWrongResponse(t *testing.T) {

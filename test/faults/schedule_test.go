@@ -21,11 +21,11 @@ const (
 )
 
 // newScheduleSettings shortens every background period, so that splits, seals, rebuilds, scrubbing,
-// collection and voter replacement all run during the faults.
+// collection and voter replacement all run during the faults. The only absent voter of a set is replaced after 6 s.
 func newScheduleSettings() map[string]string {
 	return map[string]string{
 		"range_write_limit": "150", "range_max_bytes": "1MiB", "extent_max_age": "10s", "epoch_interval": "2s",
-		"writer_lease": "6s", "rebuild_delay": "8s", "voter_replacement_delay": "6s", "collection_interval": "3s", "repack_age": "2s",
+		"writer_lease": "6s", "rebuild_delay": "8s", "voter_replacement_delay": "400ms", "collection_interval": "3s", "repack_age": "2s",
 		"quarantine_period": "1s", "scrub_period": "20s", "audit_period": "30s", "scrub_bytes_per_second": "0", "abandoned_upload_age": "60s",
 		"checkpoint_period": "20s",
 	}

@@ -37,6 +37,9 @@ const collectionDuration = 17 * time.Second
 // readRecoveryTimeout bounds the time from the end of the faults, or from an attestation, until every key is readable.
 const readRecoveryTimeout = 20 * time.Second
 
+// shortVoterDelay replaces even the only absent voter of a set, which has 15 times as long, after a node_down_timeout of 3 s.
+const shortVoterDelay = "200ms"
+
 // simulation is one run of one schedule.
 type simulation struct {
 	t             *testing.T
@@ -100,7 +103,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 			"extent_max_bytes":        choose(random, "256KiB", "1GiB"),
 			"quarantine_period":       choose(random, "0s", "3s"),
 			"rebuild_delay":           choose(random, "4s", "15m"),
-			"voter_replacement_delay": choose(random, "2s", "20s"),
+			"voter_replacement_delay": choose(random, shortVoterDelay, "20s"),
 			"range_write_limit":       choose(random, "0", "0", "10"),
 			"range_max_bytes":         choose(random, "4KiB", "512MiB", "512MiB"),
 		},
