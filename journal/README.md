@@ -97,6 +97,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Health and `safe-to-stop` ignored a failed link](bug-guards-ignored-failed-link.md)
 - [`safe-to-stop` ignored full index drives](bug-guards-ignored-full-index.md)
 - [The guards counted slow drives as writable](bug-guards-ignored-slow-drives.md)
+- [Slots moved to a node whose stop was approved](bug-moves-voided-an-approved-stop.md)
+- [Concurrent maintenance requests handed a vote back and forth](bug-maintenance-requests-exchanged-votes.md)
 - [HAProxy answered requests for the key _ready](bug-haproxy-answers-key-ready.md)
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
@@ -225,6 +227,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A revoked administrator's key created a new one](bug-revoked-administrator-changed-cluster.md)
 - [A revoked key could finish a request that it had begun](bug-revoked-key-finishes-request.md)
 - [A rollback in a provisionally sealed extent waited for the scrub](bug-rollback-in-provisional-seal.md)
+- [Moves in an outage erased the proof of a provisional seal](bug-provisional-seal-forgot-its-proof.md)
 - [A recovery after a rotation of the root key lost all other access keys](bug-root-key-rotation-loses-access-keys.md)
 - [`audit` and `damaged` called readable objects unreadable while a link was down](bug-scans-failed-with-a-failed-link.md)
 - [A scope with `*` in its prefix was accepted](bug-scope-with-a-wildcard-matched-nothing.md)

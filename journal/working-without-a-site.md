@@ -43,8 +43,8 @@ A writer's map is at least as new as its extent, and it sends nothing to a node 
 no code that needs the site. Older extents end within `extent_max_age`, or `maintenance` fences their groups, a quarter at a time. The empty extents of the absent site's
 gateways have provisional seals, which include every stripe that may have been acknowledged, so the stop guard ignores them. The removal guards do not.
 
-Votes need no new state. `maintenance` assigns the target's position to a spare, as a drain would, and the ordinary guard approves once no leader lists the target.
-A node that is still a member is no spare, or two concurrent requests would hand a vote back and forth. `safe-to-stop` still refuses a voter: it changes nothing, and five voters would remain.
+`maintenance` assigns the target's position to a spare, as a drain would, and the ordinary guard approves once no leader lists the target.
+A node that is still a member is no spare, and [neither is the target of another request](bug-maintenance-requests-exchanged-votes.md). `safe-to-stop` still refuses a voter: it changes nothing, and five voters would remain.
 A configuration of 4/4/3 would avoid the copy, but changes the election rules, and was not built.
 
 ## Results

@@ -68,7 +68,7 @@ func (s *Service) setMaintenance(ctx context.Context, request adminapi.Maintenan
 			untilMs = current.Now.UnixMilli() + int64(request.Seconds*1000)
 		}
 		for _, node := range resolved.Nodes {
-			node.MaintenanceUntilMs = untilMs
+			node.MaintenanceUntilMs, node.StopRequestedUntilMs = untilMs, 0
 		}
 		return nil
 	})

@@ -101,7 +101,12 @@ func (s *Snapshot) findSlotsDownSince(group *clusterpb.Group, epoch uint64) eras
 // computeProvedGroupMargin returns the lowest margin that the objects of group are known to have.
 func (s *Snapshot) computeProvedGroupMargin(group *clusterpb.Group) int {
 	layout := NewGroupLayout(s.Map, group)
-	margin, proved, unwritten := layout.computeGroupMargin(nil), s.findProvedSlots(group), s.findUnwrittenSlots(group)
+	proved, unwritten := s.findProvedSlots(group), s.findUnwrittenSlots(group)
+	// A move can complete between the approval and the stop of its destination.
+	if move := group.Move; move != nil && !s.IsDriveOnline(move.DestinationDriveId) {
+		layout.Online, proved = layout.Online.Without(int(move.Slot)), proved.Without(int(move.Slot))
+	}
+	margin := layout.computeGroupMargin(nil)
 	for _, class := range s.summaries[group.Id].GetClasses() {
 		// A provisional seal includes every stripe that may have been acknowledged.
 		isProvedEmpty := class.HasProvisionalSeal && class.BlockCount == 0

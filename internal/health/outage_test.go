@@ -49,6 +49,8 @@ func TestCheckStopDuringOutage(t *testing.T) {
 			m.startOutage(outageEpoch - 1)
 			m.class.HasProvisionalSeal = true
 		}, []uint32{10}, ""},
+		{"the destination of a move", modifyOutage(func(m *model) { m.group.Move = &clusterpb.SlotMove{Slot: 0, DestinationDriveId: 13} }), []uint32{10, 13}, noMargin},
+		{"a node without slots", modifyOutage(func(*model) {}), []uint32{10, 13}, ""},
 		{"a voter", modifyOutage(func(*model) {}), []uint32{2}, "would have 5 live voters"},
 	})
 }
@@ -67,6 +69,15 @@ func TestPlanStop(t *testing.T) {
 			m.markDown(14)
 			m.addLearner(11)
 		}, 2, 0, false, false},
+		"a spare that another request is to stop": {func(m *model) {
+			m.startOutage(outageEpoch)
+			m.markDown(14)
+			m.Nodes[11].StopRequestedUntilMs = m.Now.Add(time.Second).UnixMilli()
+		}, 2, 0, false, false},
+		"a spare whose stop request has expired": {func(m *model) {
+			m.startOutage(outageEpoch)
+			m.Nodes[11].StopRequestedUntilMs = m.Now.UnixMilli()
+		}, 2, 11, false, true},
 		"no margin after the steps": {func(m *model) { m.startOutage(outageEpoch - 1); m.markDown(10) }, 2, 0, false, false},
 	} {
 		m := newModel()

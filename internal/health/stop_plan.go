@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
@@ -11,6 +12,10 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/release"
 )
+
+// stopRequestPeriod is renewed after half of it. The other half exceeds the time between the last request of
+// adminapi.Client.StartMaintenance that has a pending step, and its last attempt.
+const stopRequestPeriod = 2 * time.Minute
 
 // PlanStop returns the next change toward the approval of CheckStop, or nil, and the steps that are then pending: spares
 // take the targets' votes, and the extents that were open before a node went down are sealed. It returns neither if
@@ -38,16 +43,37 @@ func (s *Snapshot) PlanStop(targets Targets) (*clusterpb.MapUpdate, []string) {
 		}
 	}
 	change.Groups = s.planFences(unprovedGroups)
-	if change.Header == nil && len(change.Cells)+len(change.Groups) == 0 {
+	if len(steps) == 0 && (change.Header != nil || len(change.Cells) > 0) { // A cell without ranges has no replica set.
+		steps = append(steps, "assigning the votes to spares")
+	}
+	if len(steps) > 0 {
+		change.Nodes = s.renewStopRequests(targets)
+	}
+	if change.Header == nil && len(change.Cells)+len(change.Groups)+len(change.Nodes) == 0 {
 		return nil, sortUnique(steps)
 	}
 	if change.Header == nil {
 		change.Header = s.Header.CloneVT() // It conflicts with every concurrent approval.
 	}
-	if len(steps) == 0 { // A cell without ranges has no replica set.
-		steps = append(steps, "assigning the votes to spares")
-	}
 	return change, sortUnique(steps)
+}
+
+// renewStopRequests keeps other requests from handing a vote to the targets between their last replica and their approval.
+func (s *Snapshot) renewStopRequests(targets Targets) (renewed []*clusterpb.Node) {
+	for nodeID := range targets.Nodes {
+		if node := s.Nodes[nodeID]; s.Supports(release.StopRequests) && !isStopRequested(node, s.Now.Add(stopRequestPeriod/2)) {
+			next := node.CloneVT()
+			next.StopRequestedUntilMs = s.Now.Add(stopRequestPeriod).UnixMilli()
+			renewed = append(renewed, next)
+		}
+	}
+	return renewed
+}
+
+// isStopRequested ignores a period that a step back of the cluster time has lengthened.
+func isStopRequested(node *clusterpb.Node, now time.Time) bool {
+	remaining := time.UnixMilli(node.StopRequestedUntilMs).Sub(now)
+	return remaining > 0 && remaining <= 2*stopRequestPeriod
 }
 
 // planHandoffs replaces the targets in those voter sets of the map that need them.
@@ -58,11 +84,12 @@ func (s *Snapshot) planHandoffs(targets Targets) *clusterpb.MapUpdate {
 		draining.State = clusterpb.Node_DRAINING
 		drain.Nodes = append(drain.Nodes, draining)
 	}
-	// A node that is still a member may be the target of another request, and is no spare.
+	// The target of another request is no spare, and neither is a node that still has to give up its replicas.
 	observeSpares := func(survey *Survey) *schedule.Observation {
 		observation := s.withChange(&drain).buildObservation()
 		maps.DeleteFunc(observation.Nodes, func(nodeID uint32, _ schedule.NodeObservation) bool {
-			return s.isLivenessUnproved(s.Nodes[nodeID]) || survey.hasMember(nodeID)
+			node := s.Nodes[nodeID]
+			return s.isLivenessUnproved(node) || isStopRequested(node, s.Now) || survey.hasMember(nodeID)
 		})
 		return observation
 	}

@@ -68,6 +68,9 @@ const ExtentTombstones = Release050
 // DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.
 const DownEpochs = Release050
 
+// StopRequests adds the time until which a maintenance request waits to stop a node.
+const StopRequests = Release050
+
 // RelayedReports lets a node ask another one for the reports of a store that it cannot reach.
 const RelayedReports = Release050
 

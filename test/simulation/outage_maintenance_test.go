@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 func (s *simulation) startMaintenance(nodeIndex int, duration time.Duration) (steps []string, err error) {
@@ -60,6 +63,71 @@ func TestMaintenancePatchesMachinesDuringOutage(t *testing.T) {
 		}
 		s.cluster.Start(s.cluster.ListSite(darkSite)...)
 		s.waitForFindings()
+		s.readBack(history.Options{RequireReadBack: true})
+	})
+}
+
+// One spare serves three requests, so the first target is the only spare of the others as soon as it has given up its votes.
+func TestConcurrentMaintenanceRequestsHandOffEachVoteOnce(t *testing.T) {
+	runLongOutage(t, 4, func(s *simulation) {
+		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.waitForFindings("SITE_DARK")
+		var handoffCount, approvalCount atomic.Int32
+		tasks := []func(context.Context){func(ctx context.Context) {
+			for previous := s.cluster.Node(0).Control.Map().Cells[1]; timing.Sleep(ctx, 100*time.Millisecond); {
+				if cell := s.cluster.Node(0).Control.Map().Cells[1]; !slices.Equal(cell.NodeIds, previous.NodeIds) {
+					previous = cell
+					handoffCount.Add(1)
+				}
+			}
+		}}
+		for _, nodeIndex := range s.cluster.ListSite(holderSite)[:3] {
+			tasks = append(tasks, func(ctx context.Context) {
+				request := adminapi.MaintenanceRequest{Targets: []string{s.cluster.Config.Nodes[nodeIndex].Name}, Seconds: 3600}
+				for timing.Sleep(ctx, time.Second) {
+					if _, err := s.cluster.NewAdminClient(0).StartMaintenance(ctx, request, func(string) {}); err == nil {
+						approvalCount.Add(1)
+						return
+					}
+				}
+			})
+		}
+		stop := s.startTasks(tasks...)
+		time.Sleep(40 * time.Second)
+		stop()
+		if handoffCount.Load() != 1 || approvalCount.Load() != 1 {
+			s.t.Errorf("the cell changed %d times for %d approvals, expected one of each", handoffCount.Load(), approvalCount.Load())
+		}
+	})
+}
+
+func TestDrainDoesNotLowerTheMarginOfAnApprovedStop(t *testing.T) {
+	runLongOutage(t, 4, func(s *simulation) {
+		s.putObject(0)
+		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.waitForFindings("SITE_DARK")
+		holders := s.cluster.ListSite(holderSite)
+		s.waitUntil("maintenance approves the spare", func() error {
+			_, err := s.startMaintenance(holders[3], time.Hour)
+			return err
+		})
+		drained := s.cluster.Config.Nodes[holders[0]]
+		_, err := callAdmin(s, adminapi.Drain, adminapi.DrainRequest{Targets: []string{drained.Name + ":" + drained.Drives[0], drained.Name + ":" + drained.Drives[1]}})
+		requireNoError(s.t, err)
+		s.waitUntil("the node is drained", func() error {
+			clusterMap := s.cluster.Node(0).Control.Map()
+			for _, group := range clusterMap.Groups {
+				if slices.ContainsFunc(group.DriveIds, func(driveID uint64) bool { return clusterMap.Drives[driveID].NodeId == drained.ID() }) {
+					return fmt.Errorf("group %d has a slot on %s", group.Id, drained.Name)
+				}
+			}
+			return nil
+		})
+		s.cluster.Kill(holders[3])
+		time.Sleep(5 * time.Second)
+		if status, err := callAdmin(s, adminapi.GetStatus, adminapi.Empty{}); err != nil || status.Redundancy.MinimumMargin < 1 {
+			s.t.Errorf("the redundancy is %+v with error %v, expected a margin", status.Redundancy, err)
+		}
 		s.readBack(history.Options{RequireReadBack: true})
 	})
 }

@@ -1537,9 +1537,12 @@ type Node struct {
 	Partitioned        bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up.
 	// The node has been down in every map since this epoch began, so no writer has sent it a stripe of an extent of
 	// this or a later epoch. Zero if it is up, or no epoch has begun since. It needs release.DownEpochs.
-	DownEpoch     uint64 `protobuf:"varint,58,opt,name=down_epoch,json=downEpoch,proto3" json:"down_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DownEpoch uint64 `protobuf:"varint,58,opt,name=down_epoch,json=downEpoch,proto3" json:"down_epoch,omitempty"`
+	// Until this cluster time, a maintenance request waits to stop the node, and no other one hands a vote to it.
+	// It needs release.StopRequests.
+	StopRequestedUntilMs int64 `protobuf:"varint,59,opt,name=stop_requested_until_ms,json=stopRequestedUntilMs,proto3" json:"stop_requested_until_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1715,6 +1718,13 @@ func (x *Node) GetPartitioned() bool {
 func (x *Node) GetDownEpoch() uint64 {
 	if x != nil {
 		return x.DownEpoch
+	}
+	return 0
+}
+
+func (x *Node) GetStopRequestedUntilMs() int64 {
+	if x != nil {
+		return x.StopRequestedUntilMs
 	}
 	return 0
 }
@@ -4299,7 +4309,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +
 	"\x13rebuild_deadline_ms\x18F \x01(\x03R\x11rebuildDeadlineMs\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xa6\x06\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xdd\x06\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -4324,7 +4334,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14certificate_floor_ms\x18\x1e \x01(\x03R\x12certificateFloorMs\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12\x1d\n" +
 	"\n" +
-	"down_epoch\x18: \x01(\x04R\tdownEpoch\".\n" +
+	"down_epoch\x18: \x01(\x04R\tdownEpoch\x125\n" +
+	"\x17stop_requested_until_ms\x18; \x01(\x03R\x14stopRequestedUntilMs\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

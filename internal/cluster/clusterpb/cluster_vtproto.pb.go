@@ -364,6 +364,7 @@ func (m *Node) CloneVT() *Node {
 	r.CertificateFloorMs = m.CertificateFloorMs
 	r.Partitioned = m.Partitioned
 	r.DownEpoch = m.DownEpoch
+	r.StopRequestedUntilMs = m.StopRequestedUntilMs
 	if rhs := m.WithdrawnCertificateIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1723,6 +1724,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.DownEpoch != that.DownEpoch {
+		return false
+	}
+	if this.StopRequestedUntilMs != that.StopRequestedUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3902,6 +3906,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StopRequestedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopRequestedUntilMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.DownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownEpoch))
@@ -6730,6 +6741,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.DownEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownEpoch))
+	}
+	if m.StopRequestedUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopRequestedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10726,6 +10740,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DownEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopRequestedUntilMs", wireType)
+			}
+			m.StopRequestedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StopRequestedUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -67,7 +67,12 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	limit := CountPausableGroups(o.Map) - moveCount
 	moves := planRebuildMoves(layout, blockedSlots, limit)
 	if len(moves) == 0 && (hasAllSites || lacksOneSite && len(blockedSlots) == 0) {
-		moves = o.planMoves(layout, outage, min(limit, maxMoveCount-len(limitedGroups)))
+		stopped, stoppedLayout := o.withMaintenanceNodesDown(), layout
+		if stopped != o {
+			stoppedLayout = BuildLayout(stopped, func(uint32) bool { return true }, random)
+			stoppedLayout.HasChurn = hasChurn
+		}
+		moves = stopped.planMoves(stoppedLayout, outage, min(limit, maxMoveCount-len(limitedGroups)))
 	}
 	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
@@ -128,8 +133,28 @@ func (o *Observation) isMoveOptional(group *clusterpb.Group) bool {
 func (o *Observation) canContinueMove(group *clusterpb.Group) bool {
 	drive := o.Map.Drives[group.Move.DestinationDriveId]
 	hasSpace := !drive.Full || o.isRebuildMove(group) && o.countReclaimableBytes(o.findDriveReport(drive)) > 0
-	return o.Map.IsDriveUsable(drive.Id) && hasSpace && !IsDriveDraining(o.Map, drive.Id) &&
+	mayStop := o.isInMaintenance(o.Map.Nodes[drive.NodeId]) && !o.isRebuildMove(group)
+	return o.Map.IsDriveUsable(drive.Id) && hasSpace && !IsDriveDraining(o.Map, drive.Id) && !mayStop &&
 		o.Nodes[drive.NodeId].Silence < moveCancelDelay
+}
+
+// withMaintenanceNodesDown returns o itself unless a node in maintenance is up. Such a node may stop at any time, and its
+// approval holds only for the slots that it had then.
+func (o *Observation) withMaintenanceNodesDown() *Observation {
+	change := &clusterpb.MapUpdate{BaseVersion: o.Map.Version, Version: o.Map.Version + 1}
+	for _, node := range o.Map.Nodes {
+		if !node.Down && o.isInMaintenance(node) {
+			down := node.CloneVT()
+			down.Down = true
+			change.Nodes = append(change.Nodes, down)
+		}
+	}
+	if len(change.Nodes) == 0 {
+		return o
+	}
+	stopped := *o
+	stopped.Map, _ = o.Map.Apply(change) // It rejects only a base version above the map's.
+	return &stopped
 }
 
 // planMoves returns at most limit moves: those of draining drives if there are any, otherwise those

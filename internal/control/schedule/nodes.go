@@ -70,6 +70,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.DownEpoch = current.GetDownEpoch()
 	merged.Partitioned = current.GetPartitioned()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
+	merged.StopRequestedUntilMs = current.GetStopRequestedUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
 	merged.CertificateFloorMs = current.GetCertificateFloorMs()
 	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
