@@ -83,36 +83,54 @@ func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) err
 	switch {
 	case err != nil:
 		return err
-	case activeID == "":
+	case activeID == 0:
 		return errors.New("no master key is active; 'tristore admin health' names the remedy")
-	case flags.printJSON:
-		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "active_id": activeID})
 	}
-	fmt.Fprintf(command.OutOrStdout(), "%s holds the active master key %s.\n", path, activeID)
+	if pendingID := findNewestLocalKey(flags.configPath, activeID); key.CheckKey(pendingID) != nil {
+		return fmt.Errorf("%s lacks master key %v, which a rotation has written and which is not active yet; back up the new master-key.json", path, pendingID)
+	}
+	if flags.printJSON {
+		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "active_id": activeID.String()})
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s holds the active master key %v.\n", path, activeID)
 	return nil
 }
 
-// checkActiveKey returns the ID of the active master key, or "" if there is none. It fails unless file holds that key.
-func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.MasterKey) (activeID string, err error) {
+// findNewestLocalKey returns the ID of the master-key.json of configPath if that file holds activeID, and otherwise activeID.
+// A machine that only verifies backups needs neither file.
+func findNewestLocalKey(configPath string, activeID encryption.KeyID) encryption.KeyID {
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return activeID
+	}
+	local, err := cluster.LoadMasterKey()
+	if err != nil || local.CheckKey(activeID) != nil {
+		return activeID
+	}
+	return local.ID()
+}
+
+// checkActiveKey returns the ID of the active master key, or zero if there is none. It fails unless file holds that key.
+func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.MasterKey) (activeID encryption.KeyID, err error) {
 	client, err := flags.connect()
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	status, err := adminapi.GetStatus.Call(command.Context(), client, adminapi.Empty{})
 	switch {
 	case err != nil:
-		return "", err
+		return 0, err
 	case !status.Control.Reachable:
-		return "", errors.New("control has no leader, so the active master key is unknown")
+		return 0, errors.New("control has no leader, so the active master key is unknown")
 	case status.Recovery.MasterKeyID == "":
-		return "", nil
+		return 0, nil
 	}
 	id, err := strconv.ParseUint(status.Recovery.MasterKeyID, 16, 64)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	if err := file.CheckKey(encryption.KeyID(id)); err != nil {
-		return "", fmt.Errorf("%w; copy the file from a gateway or a control node", err)
+		return 0, fmt.Errorf("%w; copy the file from a gateway or a control node", err)
 	}
-	return status.Recovery.MasterKeyID, nil
+	return encryption.KeyID(id), nil
 }
