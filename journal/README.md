@@ -278,11 +278,13 @@ The README lists those that are still [open](../README.md#known-issues).
 - [`undelete` silently followed a history that a recovery had discarded](bug-undelete-followed-idle-copies.md)
 - [`undelete` never ended when its scratch directory was full](bug-undelete-hangs-on-full-scratch-directory.md)
 - [Undelete silently missed deletions after a step back](bug-undelete-missed-deletions-after-a-step-back.md)
+- [`undelete` left out the versions of a bucket that was created again](bug-undelete-lost-versions-of-a-recreated-bucket.md)
 - [`undelete` silently omitted deletions](bug-undelete-misses-deletions-silently.md)
 - [Undelete reported a gap on a healthy cluster](bug-undelete-reported-false-gap.md)
 - [`undelete` restored objects that were deleted before `--time`](bug-undelete-restores-earlier-deletions.md)
 - [`undelete` restored the overwriting bytes and reported success](bug-undelete-restored-later-bytes.md)
 - [`undelete` copied another owner's objects, or found no deleted bucket](bug-undelete-selects-wrong-buckets.md)
+- [`master-key verify` accepted a backup from before a rotation](bug-verify-accepted-an-outdated-backup.md)
 - [A group that could not be fenced was not rebuilt](bug-unfenced-group-is-not-rebuilt.md)
 - [A drive whose reads all failed kept its slots](bug-unreadable-drive-is-never-failed.md)
 - [An unsigned header cancelled a signed length, range or condition](bug-unsigned-header-cancels-signed-limit.md)

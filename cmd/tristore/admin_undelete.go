@@ -33,6 +33,7 @@ its last object. A permanently deleted version returns to its position, with its
 time; first correct any lifecycle rule that would expire it again.
 
 The time is within quarantine_period. If the bucket was deleted too, create it again first.
+If another bucket has taken its name, restore it into a new bucket of its owner with --to.
 Multipart uploads that were aborted do not return.
 
 It uses the admin certificate in the security directory, and sorts the log in $TMPDIR.
@@ -57,6 +58,7 @@ With --json it prints one JSON object for each object or version.`,
 		},
 	}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "select the keys with this `prefix`")
+	command.Flags().StringVar(&request.Destination, "to", "", "restore the objects into this `bucket` of the same owner")
 	command.Flags().StringVar(&timeText, "time", "", "undo the deletions since this `time`: RFC 3339, or a duration before now such as 30m")
 	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "list the objects, and copy nothing")
 	command.Flags().BoolVar(&request.Overwrites, "overwrite", false, "also replace the keys that exist again")
@@ -104,6 +106,9 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter
 		case outcome.IsSkipped:
 			skippedCount++
 			line = fmt.Sprintf("skipped %s: the key exists; --overwrite replaces it", name)
+			if request.Overwrites {
+				line = fmt.Sprintf("skipped %s: it was written after --time, and a later object has its position", name)
+			}
 		default:
 			restoredCount++
 			if !outcome.WrittenAt.IsZero() {

@@ -102,7 +102,7 @@ type VersionPosition struct {
 	Exists bool
 	// IsCurrent reports that the version is current, or would be after RestoreVersion.
 	IsCurrent bool
-	// IsBlocked reports that it would supersede a current version, and may not.
+	// IsBlocked reports that it would supersede a current version and may not, or that another null version has its position.
 	IsBlocked bool
 }
 
@@ -113,6 +113,10 @@ func (s *Store) LocateVersion(ctx context.Context, address Address, row *indexpb
 		return VersionPosition{IsCurrent: true}, err
 	}
 	existing, err := s.findVersion(ctx, address, row.Selector())
+	// All objects from before versioning have one number, also those of buckets that had the same name.
+	if overwrites && existing != nil && existing.VersionId != row.VersionId {
+		return VersionPosition{IsBlocked: true}, nil
+	}
 	if existing != nil || err != nil || current.VersionNumber > row.VersionNumber {
 		return VersionPosition{Exists: existing != nil, IsCurrent: current.VersionId == row.VersionId}, err
 	}

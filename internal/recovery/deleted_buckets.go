@@ -14,7 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// listSourceBuckets returns the buckets, deleted or not, with the name and the owner of the destination, oldest first.
+// listSourceBuckets returns the buckets, deleted or not, with the requested name and the owner of the destination, oldest first.
 func (u *undeletion) listSourceBuckets(ctx context.Context, clusterMap *cluster.Map) (sources []*clusterpb.Bucket, err error) {
 	buckets := map[uint64]*clusterpb.Bucket{}
 	if clusterMap.Header.TombstoneFloor > 0 {
@@ -25,9 +25,9 @@ func (u *undeletion) listSourceBuckets(ctx context.Context, clusterMap *cluster.
 	maps.Copy(buckets, clusterMap.Buckets)
 	for _, id := range slices.Sorted(maps.Keys(buckets)) {
 		switch bucket := buckets[id]; {
-		case bucket.Name != u.bucket.Name && bucket.FormerName != u.bucket.Name:
+		case bucket.Name != u.request.Bucket && bucket.FormerName != u.request.Bucket:
 		case bucket.Owner != u.bucket.Owner:
-			u.reportProgress("ignoring a deleted bucket %q of owner %q, because the present one belongs to %q", bucket.Name, bucket.Owner, u.bucket.Owner)
+			u.reportProgress("ignoring a bucket %q of owner %q, because the destination belongs to %q; --to selects another one", bucket.Name, bucket.Owner, u.bucket.Owner)
 		default:
 			sources = append(sources, bucket)
 		}
@@ -58,7 +58,7 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 			update := &clusterpb.MapUpdate{}
 			err := update.UnmarshalVT(row.value)
 			for _, bucket := range update.Buckets {
-				if bucket.Name == u.bucket.Name {
+				if bucket.Name == u.request.Bucket {
 					buckets[bucket.Id] = bucket
 				}
 			}

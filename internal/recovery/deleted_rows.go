@@ -80,7 +80,9 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 		if row.original != nil && row.original.ModifiedMs <= row.object.ModifiedMs && row.object.ModifiedMs < since.UnixMilli() {
 			row.original = nil // It was overwritten before since, in a gap of the log.
 		}
-		row.isRecent = row.original != nil || row.object.ModifiedMs >= since.UnixMilli()
+		// A version also follows the original in the object row when a deletion makes it current again.
+		supersedesOriginal := row.original != nil && row.object.VersionNumber >= row.original.VersionNumber
+		row.isRecent = supersedesOriginal || row.object.ModifiedMs >= since.UnixMilli()
 		if err == nil && len(rows) > 0 && rows[0].key != row.key {
 			err = visit(rows)
 			rows = nil

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,9 +28,15 @@ import (
 // copiesPerGateway is the number of objects that each gateway copies at once.
 const copiesPerGateway = 8
 
+// errPositionTaken is the outcome of a version that UndeleteRequest.Overwrites does not suffice to restore.
+var errPositionTaken = errors.New("a later object of the key has its position, as in a bucket that was created again; " +
+	"create an empty bucket with versioning, and repeat the command with --to and its name")
+
 // UndeleteRequest selects deleted objects.
 type UndeleteRequest struct {
 	Bucket, Prefix string
+	// Destination, unless empty, is the bucket that receives the objects in place of Bucket, which then need not exist.
+	Destination string
 	// Since is the time of the earliest deletion to undo. It is within the quarantine period.
 	Since                time.Time
 	Overwrites, IsDryRun bool
@@ -58,15 +65,16 @@ type UndeletedObject struct {
 }
 
 // Undelete restores the deleted objects and versions of the selected keys, as undeleteKey describes. It includes the
-// deleted buckets of the same name and owner. It calls visit serially, and returns the gaps of the log.
+// deleted buckets of that name, and only those of the destination's owner. It calls visit serially, and returns the gaps of the log.
 func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit func(UndeletedObject)) (gaps []string, err error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	bucket := clusterMap.FindBucket(request.Bucket)
+	destinationName := cmp.Or(request.Destination, request.Bucket)
+	bucket := clusterMap.FindBucket(destinationName)
 	if bucket == nil {
-		return nil, fmt.Errorf("bucket %q does not exist; create it again if it was deleted", request.Bucket)
+		return nil, fmt.Errorf("bucket %q does not exist; create it again if it was deleted", destinationName)
 	}
 	now, err := c.control.WaitForTime(ctx)
 	if err != nil {
@@ -82,7 +90,7 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	}
 	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit, unarchived: unarchived}
 	if lowest, found := c.control.Map().Header.ClockHistory.FindStepBelow(request.Since, now); found {
-		u.gaps = append(u.gaps, fmt.Sprintf("of bucket %q, because the cluster time stepped back to %s", bucket.Name, lowest.UTC().Format(time.RFC3339)))
+		u.gaps = append(u.gaps, fmt.Sprintf("of bucket %q, because the cluster time stepped back to %s", request.Bucket, lowest.UTC().Format(time.RFC3339)))
 	}
 	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
 		u.gatewayIDs = append(u.gatewayIDs, member.Id)
@@ -147,7 +155,7 @@ func (c *Client) checkUndeleteTime(since, now time.Time) error {
 type undeletion struct {
 	*Client
 	request    UndeleteRequest
-	bucket     *clusterpb.Bucket
+	bucket     *clusterpb.Bucket // The destination.
 	found      catalog
 	gatewayIDs []uint32
 	gaps       []string
@@ -232,7 +240,7 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		needsEarlierLog = needsEarlierLog || rows[0].wasCurrent && rows[0].isRecent && !u.request.RestoresLatest
 		hasVersions := sourceBucket.Versioning != clusterpb.Versioning_VERSIONING_OFF || rows[0].object.VersionNumber > 0
 		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
-			return fmt.Errorf("the deleted bucket %q had versions; enable versioning on the new one first", u.bucket.Name)
+			return fmt.Errorf("the source bucket %q had versions; enable versioning on bucket %q first", u.request.Bucket, u.bucket.Name)
 		}
 		copies.Go(func() error {
 			u.undeleteKey(ctx, rows, hasVersions)
@@ -288,7 +296,11 @@ func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVers
 			hasNullVersion = hasNullVersion || !row.object.HasVersionId && !response.GetIsSkipped()
 			isNewestCurrent = isNewestCurrent || index == 0 && response.GetIsCurrent()
 			isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || index == 0 && row.wasCurrent)
-			if !response.GetVersionExists() && !isSkippedSilently {
+			switch {
+			case response.GetVersionExists() || isSkippedSilently:
+			case response.GetIsSkipped() && u.request.Overwrites && !row.isRecent:
+				u.reportOutcome(row.describeVersion(), false, errPositionTaken)
+			default:
 				u.reportOutcome(row.describeVersion(), response.GetIsSkipped(), err)
 			}
 			if err != nil {
