@@ -19,8 +19,11 @@ type campaigner struct {
 	activeEndTick uint64
 	// isCampaignUrgent makes campaignTicks count round trips, until there is a leader or the group is idle.
 	isCampaignUrgent bool
-	// lastLeaderTerm is the last term whose leader the replica knew.
-	lastLeaderTerm uint64
+	// lastLeaderTerm is the last term whose leader the replica knew, and lastLeaderNodeID is that leader.
+	lastLeaderTerm   uint64
+	lastLeaderNodeID uint32
+	// transferTerm is the last term that a leadership transfer has started.
+	transferTerm uint64
 	// reportedPositions holds, by replica ID, the log positions of followers that suspect the leader.
 	// They are valid until reportEndTick.
 	reportedPositions map[uint64]logstore.Position
@@ -141,6 +144,9 @@ func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_STEP_DOW
 func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 	r := c.replica
 	r.voter.voteRequestNonce = request.Nonce
+	if string(request.Context) == transferVoteContext {
+		c.transferTerm = request.Term
+	}
 	switch {
 	case r.leader != nil:
 		r.resynchronizeFollower(request.FromReplicaId)

@@ -7,6 +7,8 @@ const (
 	holdDownTicks       = 100
 	// A leader with a backlog extends that to at most maxHoldDownTicks.
 	maxHoldDownTicks = 300
+	// transferVoteContext is the context that Raft gives the vote requests of a leadership transfer.
+	transferVoteContext = "CampaignTransfer"
 )
 
 // holdDown suspends the optional elections of a group, the early failover and the hand-off of a slow store, when they
@@ -32,6 +34,27 @@ func (d *holdDown) recordBacklog(tick uint64) {
 	if tick < d.endTick {
 		d.endTick = min(tick+holdDownTicks, d.maxEndTick)
 	}
+}
+
+// recordLeader is called when the replica has a leader. The hold-down counts only a new one whose predecessor seemed
+// silent or slow. The first leader and a planned transfer, as after a split or a move, say nothing about a link.
+func (c *campaigner) recordLeader() {
+	r := c.replica
+	term := r.hardState.Term
+	isPlanned := term == c.transferTerm && !c.isLastLeaderDeclining()
+	if c.lastLeaderTerm != 0 && c.lastLeaderTerm != term && !isPlanned {
+		c.holdDown.recordNewLeader(r.host.tickCount)
+	}
+	c.lastLeaderTerm, c.lastLeaderNodeID = term, r.leaderNodeID
+}
+
+func (c *campaigner) isLastLeaderDeclining() bool {
+	h := c.replica.host
+	if c.lastLeaderNodeID == h.nodeID {
+		return h.declinesLeadership()
+	}
+	p := h.peerTable.peers[c.lastLeaderNodeID]
+	return p != nil && p.declinesLeadership
 }
 
 func (c *campaigner) isHeldDown() bool {

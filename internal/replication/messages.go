@@ -254,6 +254,7 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		if !r.may(canCampaign) {
 			return
 		}
+		r.campaigner.transferTerm = message.Term + 1
 		isSteady = false
 	case raftpb.MsgPreVoteResp:
 		isSteady = false

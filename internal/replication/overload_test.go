@@ -62,6 +62,37 @@ func TestElectionsThatDoNotHelpAreHeldDown(t *testing.T) {
 	})
 }
 
+// A range that splits, moves to another cell and is balanced there has several leaders within seconds.
+func TestPlannedTransfersDoNotDelayAFailover(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		for _, nodeID := range []uint32{2, 3, 4, 1} {
+			c.moveLeader(rootGroupID, nodeID)
+			c.writeFor(200 * time.Millisecond)
+		}
+		c.startProposals()
+		time.Sleep(time.Second)
+		c.Network.Isolate(1)
+		requireWithin(t, 260*time.Millisecond, func() {
+			for c.FindLeader(rootGroupID) <= 1 {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	})
+}
+
+// Each leader's disk becomes slow as soon as it leads, and recovers once it has handed off.
+func TestHandOffsThatDoNotHelpAreHeldDown(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		var leaderID atomic.Uint32
+		c.delayDisks(func(nodeID uint32) bool { return nodeID == leaderID.Load() })
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
+			leaderID.Store(c.WaitForLeader(rootGroupID))
+			c.put("key", "a")
+		}
+		requireEqual(t, "leadership count", c.sumMetric("leaderships_total"), 4)
+	})
+}
+
 // Raft repeats its probe for every heartbeat response, and a read round has 80 of them in a second.
 func TestProbesOfAFollowerDoNotFillItsLink(t *testing.T) {
 	const commandBytes, commandCount, bytesPerSecond = 30_000, 10, 200_000

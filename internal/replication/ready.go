@@ -120,10 +120,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 		r.campaigner.isCampaignUrgent = false
-		if r.campaigner.lastLeaderTerm != r.hardState.Term {
-			r.campaigner.holdDown.recordNewLeader(r.host.tickCount)
-		}
-		r.campaigner.lastLeaderTerm = r.hardState.Term
+		r.campaigner.recordLeader()
 	}
 	if wasLeader {
 		r.broadcastStepDown()

@@ -92,6 +92,38 @@ func TestReplicasOfOneSiteCannotConfirmEachOther(t *testing.T) {
 	})
 }
 
+// Nothing else in the fixture requests a comparison.
+func TestDisagreementOfTwoSitesReplacesTheWrongRows(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.put("key", "value")
+		c.requireConvergence(rootGroupID)
+		readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Descriptor]{}
+		for _, nodeID := range c.ListNodeIDs() {
+			readers[nodeID] = replication.NewTwoSiteReader(c.Host(nodeID), replication.TwoSiteQuery[*rpc.Empty, *pb.Descriptor]{
+				Method:    secondReadMethod,
+				NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
+				NewResult: func() *pb.Descriptor { return &pb.Descriptor{} },
+				Evaluate: func(view *replication.View, _ *rpc.Empty) (*pb.Descriptor, error) {
+					value, _, err := view.Get(makeRowKey("key"))
+					return &pb.Descriptor{StartKey: slices.Clone(value)}, err
+				},
+				Reconcile: func(first, second *pb.Descriptor) (*pb.Descriptor, bool) { return first, first.EqualVT(second) },
+			})
+			defer readers[nodeID].Close()
+		}
+		requireNoError(t, c.Host(1).InjectRowLoss(replication.Span{Start: makeRowKey("key"), End: makeRowKey("kez")}))
+		_, err := readers[1].Read(t.Context(), rootGroupID, &rpc.Empty{})
+		requireErrorIs(t, err, replication.ErrReplicasDisagree)
+		time.Sleep(3 * time.Second)
+		requireEqual(t, "marked replica count", c.sumMetric("diverged_replicas_total"), 1)
+		c.moveLeader(rootGroupID, 1)
+		result, err := readers[1].Read(t.Context(), rootGroupID, &rpc.Empty{})
+		requireNoError(t, err)
+		requireEqual(t, "value after the comparison", string(result.StartKey), "value")
+	})
+}
+
 func TestComparisonThatIsDueDuringRestartIsMadeOnce(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		const period = 4 * time.Second
