@@ -10,8 +10,12 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// limiterIdleTimeout is how long the limiter of a range outlives its last mutation.
-const limiterIdleTimeout = time.Minute
+const (
+	// limiterIdleTimeout is how long the limiter of a range outlives its last mutation.
+	limiterIdleTimeout = time.Minute
+	// For recentOverloadPeriod after an overload, a range's limiter takes a new queue for its continuation.
+	recentOverloadPeriod = 10 * time.Second
+)
 
 // rangeVersion identifies a range between two splits, each of which changes its load.
 type rangeVersion struct{ rangeID, generation uint64 }
@@ -90,10 +94,13 @@ func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, isC
 		}
 		limiter = c.addLimiter(version, now)
 	}
-	delay := limitDelay + limiter.commitLatency.computeQueueDelay(policy, now, commitLatency, isCommitted)
-	// A split may relieve the range, and a commit latency may turn out to be constant.
+	hasRecentOverload := now.Before(limiter.OverloadEndTime().Add(recentOverloadPeriod))
+	delay := limitDelay + limiter.commitLatency.computeQueueDelay(policy, now, latencySample{
+		commitLatency: commitLatency, attemptLatency: now.Sub(op.sendTime), isCommitted: isCommitted, hasRecentOverload: hasRecentOverload,
+	})
+	// A split may relieve the range, and a commit latency may turn out to be constant. A recent overload has waited for both.
 	period := policy.Admission.SplitPeriod
-	if load.GetKeyPattern() != indexpb.RangeLoad_DIVISIBLE && limitDelay > policy.IndexRange.TargetDelay {
+	if hasRecentOverload || load.GetKeyPattern() != indexpb.RangeLoad_DIVISIBLE && limitDelay > policy.IndexRange.TargetDelay {
 		period = policy.Admission.Period
 	}
 	limiter.lastUseTime.Store(now.Unix())

@@ -16,6 +16,8 @@ const (
 	steadyWindowCount = 4
 	// A window with a refusal lowers the constant part by this fraction, down to the lowest mean so far.
 	refusalDecayDivisor = 8
+	// An attempt varies by this fraction of the fastest one without any queue.
+	attemptVariationDivisor = 8
 )
 
 // commitLatencyFilter separates the commit latency of a range into a constant part, such as the round trip between
@@ -24,10 +26,16 @@ const (
 // A queue grows while more is offered than the range commits, and shrinks while its limiter admits less. A latency
 // that does neither is therefore constant. The exception is the short queue that the limiter maintains in an overload.
 // The constant part falls with any lower mean, so an estimate that is too high lasts only as long as that latency.
+//
+// In an overload, the reported latencies cannot show the constant part. The limiter keeps a queue steady, and a store that reports
+// its backlog in place of a long round trip reports less whenever less is admitted. The constant part then does not rise, and the
+// delay is at most the excess over the fastest attempt. See journal/bug-overload-of-a-distant-range-did-not-end.md.
 type commitLatencyFilter struct {
 	mutex           sync.Mutex
 	constantLatency time.Duration
 	lowestMean      time.Duration
+	// fastestAttempt is zero until an attempt has had at most the target delay.
+	fastestAttempt time.Duration
 
 	windowStart  time.Time
 	latencySum   time.Duration
@@ -38,24 +46,42 @@ type commitLatencyFilter struct {
 	steadyCount     int
 }
 
-// computeQueueDelay records the latency of an attempt, and returns its part that counts as queue delay.
-// Unless isCommitted, latency is a timeout, whose constancy says nothing about the queue.
-func (f *commitLatencyFilter) computeQueueDelay(policy *flow.Policy, now time.Time, latency time.Duration, isCommitted bool) time.Duration {
+// latencySample describes one attempt.
+type latencySample struct {
+	// commitLatency is the store's report, and attemptLatency the client's own measurement.
+	commitLatency, attemptLatency time.Duration
+	// Unless isCommitted, the latencies are timeouts, whose constancy says nothing about the queue.
+	isCommitted       bool
+	hasRecentOverload bool
+}
+
+// computeQueueDelay records sample, and returns the part of its latency that counts as queue delay.
+func (f *commitLatencyFilter) computeQueueDelay(policy *flow.Policy, now time.Time, sample latencySample) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !isCommitted {
+	if !sample.isCommitted || sample.hasRecentOverload {
 		f.steadyCount = 0
-		return f.computeExcessLocked(policy, latency)
+	}
+	if !sample.isCommitted {
+		return f.computeExcessLocked(policy, sample.commitLatency)
 	}
 	if f.latencyCount == 0 {
 		f.windowStart = now
 	}
-	f.latencySum += latency
+	f.latencySum += sample.commitLatency
 	f.latencyCount++
 	if now.Sub(f.windowStart) >= latencyWindow {
 		f.closeWindowLocked(policy)
 	}
-	return f.computeExcessLocked(policy, latency)
+	delay := f.computeExcessLocked(policy, sample.commitLatency)
+	if f.fastestAttempt == 0 && delay > policy.IndexRange.TargetDelay {
+		return delay
+	}
+	f.fastestAttempt = min(cmp.Or(f.fastestAttempt, sample.attemptLatency), sample.attemptLatency)
+	if !sample.hasRecentOverload {
+		return delay
+	}
+	return min(delay, max(sample.attemptLatency-f.fastestAttempt-f.fastestAttempt/attemptVariationDivisor, 0))
 }
 
 // recordRefusal notes that the range's queue may be full, which keeps its latency constant too.

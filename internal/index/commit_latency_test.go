@@ -67,9 +67,11 @@ func TestVariableCommitLatencyOfFewMutationsIsNotRefused(t *testing.T) {
 // followerCapacity is the rate of PUTs that the links of limitFollowerBandwidth carry.
 const followerCapacity = 1130
 
-func (f *fixture) limitFollowerBandwidth() {
+func (f *fixture) limitFollowerBandwidth() { f.Network.SetBandwidth(200_000, f.listFollowerIDs()...) }
+
+func (f *fixture) listFollowerIDs() []uint32 {
 	leaderID := getLeaderID(f.listRanges()[0])
-	f.Network.SetBandwidth(200_000, slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID })...)
+	return slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID })
 }
 
 func TestGrowingCommitLatencyIsRefused(t *testing.T) {
@@ -90,6 +92,22 @@ func TestGrowingCommitLatencyIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// At this distance and rate, the store reports its backlog in place of the latency. Refusals lower that backlog, although nothing queues.
+func TestOverloadOfADistantRangeEndsWithItsCause(t *testing.T) {
+	runWithOneRange(t, func(f *fixture, offerPuts func(int, time.Duration, time.Duration) *admissionReport) {
+		f.setSiteRoundTrip(func() time.Duration { return 350 * time.Millisecond })
+		offerPuts(100, 0, 4*time.Second)
+		f.Network.SetBandwidth(120_000, f.listFollowerIDs()...)
+		if offerPuts(1000, 0, 8*time.Second).countRefusals() == 0 {
+			f.t.Error("no PUT was refused on the slow links, expected an overload")
+		}
+		f.Network.SetBandwidth(0, f.ListNodeIDs()...)
+		if refusalCount := offerPuts(1000, 8*time.Second, 2*time.Second).countRefusals(); refusalCount > 0 {
+			f.t.Errorf("%d PUTs were refused 8 s after the links had recovered, expected none", refusalCount)
+		}
+	})
 }
 
 // The leader commits nothing for 6 s, and answers each attempt as one with a long queue does.
