@@ -1,7 +1,7 @@
 package replication
 
 const (
-	// A group that has had holdDownLeaderCount new leaders within holdDownPeriodTicks is held down for holdDownTicks.
+	// A group that has had holdDownLeaderCount unplanned leaders within holdDownPeriodTicks is held down for holdDownTicks.
 	holdDownLeaderCount = 3
 	holdDownPeriodTicks = 50
 	holdDownTicks       = 100
