@@ -27,12 +27,10 @@ func makePhotoNames(seed uint64, date string) func() string {
 	}
 }
 
+// makeIncreasingNames returns a generator that concurrent loads may share.
 func makeIncreasingNames() func() string {
-	count := 0
-	return func() string {
-		count++
-		return fmt.Sprintf("events/%012d", count)
-	}
+	var count atomic.Int64
+	return func() string { return fmt.Sprintf("events/%012d", count.Add(1)) }
 }
 
 // makePhotoObject returns a row like that of a 160 KB photo.
