@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -17,7 +16,7 @@ type Deletion struct {
 	Err             error
 }
 
-// DeleteAll runs deletions concurrently on the caller's goroutine, and sets their results.
+// DeleteAll runs deletions of one bucket concurrently on the caller's goroutine, and sets their results.
 func (c *Client) DeleteAll(ctx context.Context, epoch uint64, deletions []*Deletion) {
 	operations := make([]*operation, len(deletions))
 	for i, deletion := range deletions {
@@ -27,14 +26,9 @@ func (c *Client) DeleteAll(ctx context.Context, epoch uint64, deletions []*Delet
 		}
 		operations[i] = c.beginMutation(deletion.Key, epoch, mutation)
 	}
-	err := c.execute(ctx, operations...)
+	c.executeMutations(ctx, operations...)
 	for i, deletion := range deletions {
-		op := operations[i]
-		var failure error
-		if op.result == nil {
-			failure = cmp.Or(op.failure, err)
-		}
-		result, err := c.finishMutation(ctx, op, failure)
+		result, err := c.finishMutation(operations[i])
 		if deletion.Marker != nil {
 			updateObject(deletion.Marker, result)
 		}

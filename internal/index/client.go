@@ -187,7 +187,8 @@ func (c *Client) executeCommand(ctx context.Context, mutation *indexpb.Mutation)
 // commitMutation runs mutation under a new identity.
 func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	op := c.beginMutation(key, epoch, mutation)
-	return c.finishMutation(ctx, op, c.execute(ctx, op))
+	c.executeMutations(ctx, op)
+	return c.finishMutation(op)
 }
 
 // beginMutation gives mutation a new identity, which finishMutation releases.
@@ -200,15 +201,35 @@ func (c *Client) beginMutation(key Key, epoch uint64, mutation *indexpb.Mutation
 	return &operation{key: mutation.Key, mutation: mutation}
 }
 
-// finishMutation takes the error of the execution of op, and repeats op while its bucket is closing.
-func (c *Client) finishMutation(ctx context.Context, op *operation, err error) (*indexpb.Result, error) {
-	mutation := op.mutation
-	defer c.sequences.release(mutation.Sequence)
-	for waitCount := 1; err == nil && op.result.Status == indexpb.Status_BUCKET_CLOSING; waitCount++ {
-		if err = c.waitForBucket(ctx, indexkey.BucketID(op.key), op.result.Details.GetMarker(), waitCount); err == nil {
-			err = c.execute(ctx, op)
+// executeMutations runs mutations of one bucket concurrently, and repeats them together while the bucket is closing.
+// It sets the failure of each operation that gets no final result.
+func (c *Client) executeMutations(ctx context.Context, operations ...*operation) {
+	err := c.execute(ctx, operations...)
+	for waitCount := 1; ; waitCount++ {
+		var delayed []*operation
+		for _, op := range operations {
+			switch {
+			case op.result != nil && op.result.Status != indexpb.Status_BUCKET_CLOSING:
+			case err != nil:
+				op.failure = cmp.Or(op.failure, err)
+			default:
+				delayed = append(delayed, op)
+			}
+		}
+		if len(delayed) == 0 {
+			return
+		}
+		operations = delayed
+		if err = c.waitForBucket(ctx, indexkey.BucketID(delayed[0].key), delayed[0].result.Details.GetMarker(), waitCount); err == nil {
+			err = c.execute(ctx, operations...)
 		}
 	}
+}
+
+// finishMutation returns the outcome of op after executeMutations.
+func (c *Client) finishMutation(op *operation) (*indexpb.Result, error) {
+	mutation, err := op.mutation, op.failure
+	c.sequences.release(mutation.Sequence)
 	if err == nil {
 		err = convertStatus(op.result.Status)
 		switch op.result.Status {

@@ -43,7 +43,7 @@ type operation struct {
 	isAmbiguous bool // An attempt has an unknown outcome.
 	lastStatus  indexpb.Status
 	result      *indexpb.Result
-	failure     error // Why execute has abandoned the operation.
+	failure     error // Why the operation has no final result.
 }
 
 // completion is what a caller waits on.
