@@ -135,9 +135,16 @@ func TestUnitsOfAnAbortedStripeLeaveTheSendQueues(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
 		target, _ := f.startObservedWriter()
 		f.limitSite(1, 10e3)
-		f.writeRecords(target, slices.Repeat([]int{1_000_000}, 8)...)
-		// Each of the four sockets has taken the units of at most two records.
-		const maxStragglerBytes = 4 * 2_100_000 / 6
+		// Stripes that close at one time are sent in any order, so the first record precedes the others.
+		upload := target.NewUpload()
+		defer upload.Release()
+		waitForFirst := f.startWrite(upload, 1_000_000)
+		time.Sleep(50 * time.Millisecond)
+		f.writeRecords(target, slices.Repeat([]int{1_000_000}, 7)...)
+		_, err := waitForFirst()
+		extenttest.RequireNoError(t, err)
+		// Each of the four sockets has taken only the unit of the first record.
+		const maxStragglerBytes = 4 * 1_050_000 / 6
 		time.Sleep(oneRoundTrip)
 		if actual := target.MeasureBacklog().StragglerBytes; actual > maxStragglerBytes {
 			t.Errorf("%d bytes of aborted stripes remain, expected at most %d", actual, maxStragglerBytes)
