@@ -165,9 +165,9 @@ func (q *sendQueue) startWrite(queued *queuedFrame) {
 	}
 	if q.canWriteDirectlyLocked(queued) {
 		q.socketOwner = ownerSender
-		q.takeFirstLocked()
+		taken, _ := q.takeFirstLocked()
 		q.mutex.Unlock()
-		isComplete := q.direct.write(queued.frame)
+		isComplete := q.direct.write(taken)
 		q.mutex.Lock()
 		if isComplete && q.head == nil {
 			q.releaseSocketLocked()
@@ -216,8 +216,9 @@ func (q *sendQueue) close(cause error) {
 	q.head, q.tail, q.firstUnscheduled, q.frameCount, q.closeCause = nil, nil, nil, 0, cause
 }
 
-// takeFirstLocked removes the first frame, and reports whether it is to be written.
-func (q *sendQueue) takeFirstLocked() bool {
+// takeFirstLocked removes the first frame, and returns it if it is to be written. Its buffers move to the result, so that
+// a retained AsyncCall does not keep them from the garbage collector.
+func (q *sendQueue) takeFirstLocked() (taken frame, isTaken bool) {
 	queued := q.head
 	q.head = queued.next
 	queued.next = nil
@@ -226,11 +227,13 @@ func (q *sendQueue) takeFirstLocked() bool {
 	}
 	q.frameCount--
 	if queued.state != frameQueued {
-		return false
+		return frame{}, false
 	}
 	queued.state = frameTaken
 	q.byteCount -= queued.size()
-	return true
+	taken = queued.frame
+	queued.message, queued.payload = Payload{}, Payload{}
+	return taken, true
 }
 
 // takeBatch acquires the socket for drain, and appends the frames that are due to batch. It returns false
@@ -243,10 +246,9 @@ func (q *sendQueue) takeBatch(batch []frame) ([]frame, bool) {
 	}
 	q.socketOwner = ownerDrain
 	for batchBytes := 0; q.head != nil && batchBytes < maxBatchBytes && q.computeDelayLocked() <= 0; {
-		queued := q.head
-		if q.takeFirstLocked() {
-			batchBytes += queued.size()
-			batch = append(batch, queued.frame)
+		if taken, isTaken := q.takeFirstLocked(); isTaken {
+			batchBytes += taken.size()
+			batch = append(batch, taken)
 		}
 	}
 	return batch, true

@@ -46,6 +46,8 @@ type stripe struct {
 	// ctx ends if the stripe is aborted.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// stopWithdrawal drops the stripe's references to its calls. An upload keeps its stripes until it ends. May be nil.
+	stopWithdrawal func() bool
 	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
 	sentTime, acknowledgmentTime time.Time
 
@@ -114,7 +116,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	if s.previousSent != nil {
 		<-s.previousSent
 	}
-	s.sendUnits(units, targets)
+	calls := s.sendUnits(units, targets)
 	sentCount := targets.Count()
 	close(s.sent)
 	if !e.stream.isBulk {
@@ -125,6 +127,14 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	}
 	w.mutex.Lock()
 	s.sentTime = cmp.Or(s.sentTime, time.Now())
+	if s.state != stripeAcknowledged {
+		// The units of an aborted stripe would compete for the links with their own replacements.
+		s.stopWithdrawal = context.AfterFunc(s.ctx, func() {
+			for _, call := range calls {
+				call.Withdraw()
+			}
+		})
+	}
 	w.mutex.Unlock()
 
 	w.metrics.stripeRecords.Observe(float64(len(records)))
@@ -137,7 +147,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 }
 
 // sendUnits starts the appends to targets. Those of the own site are last, because they need no round trip between sites.
-func (s *stripe) sendUnits(units []*buffer.Buffer, targets erasure.SlotSet) {
+func (s *stripe) sendUnits(units []*buffer.Buffer, targets erasure.SlotSet) []rpc.AsyncCall {
 	config := &s.extent.writer.config
 	slots := slices.AppendSeq(slices.Collect(targets.OutsideSite(config.Site).All()), targets.InSite(config.Site).All())
 	calls := make([]rpc.AsyncCall, len(slots))
@@ -149,12 +159,7 @@ func (s *stripe) sendUnits(units []*buffer.Buffer, targets erasure.SlotSet) {
 			config.Hook.Reach(extent.PointDuringAppend)
 		}
 	}
-	// The units of an aborted stripe would compete for the links with their own replacements.
-	context.AfterFunc(s.ctx, func() {
-		for _, call := range calls {
-			call.Withdraw()
-		}
-	})
+	return calls
 }
 
 // sendUnit starts the append to slot. The unit of a bulk stripe first waits for the link. An aborted stripe sends nothing.
@@ -290,7 +295,10 @@ func (s *stripe) finishLocked(state stripeState) {
 	}
 	if state == stripeAborted {
 		s.cancel()
+	} else if s.stopWithdrawal != nil {
+		s.stopWithdrawal()
 	}
+	s.stopWithdrawal = nil
 	s.extent.stream.batcher.RecordFinish(s.ownBytes)
 	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
 	// worth a delay of the seal only if space is short.
