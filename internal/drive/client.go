@@ -160,11 +160,7 @@ func (c *Client) AppendTimed(
 	}
 	return method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(response *drivepb.BlockStates, _ rpc.Payload, err error) {
 		driveTime := decodeDriveTime(response)
-		if c.needsDriveTime(class) {
-			c.grant.Release(driveTime, err)
-		} else { // Small objects share the drive's queue, so large ones must yield to that delay too.
-			c.grant.Release(0, err)
-		}
+		c.grant.Release(driveTime, err)
 		done(driveTime, annotateError(shard, err))
 	})
 }
@@ -190,8 +186,8 @@ func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock,
 	if c.needsDriveTime(class) {
 		return c.readWithDriveTime(ctx, shard, newShardRequest(class, shard, firstBlock, blockCount))
 	}
-	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
-	c.grant.Release(0, err)
+	response, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	c.grant.Release(decodeDriveTime(response), err)
 	return checkReadResult(shard, blockCount, payload, err)
 }
 
@@ -224,8 +220,8 @@ func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint
 		}()
 		return request.ReadId
 	}
-	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
-		c.grant.Release(0, err)
+	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(response *drivepb.BlockStates, payload rpc.Payload, err error) {
+		c.grant.Release(decodeDriveTime(response), err)
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
 	return request.ReadId

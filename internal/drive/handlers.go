@@ -13,7 +13,7 @@ import (
 var (
 	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
 	writeRepairMethod    = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](401, "drive.WriteRepair", rpc.StorageNodes)
-	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
+	readMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	verifyMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](404, "drive.Verify", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	fenceExtentMethod    = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](405, "drive.FenceExtent", rpc.StorageNodes)
@@ -138,7 +138,7 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		if err != nil {
 			serverCall.Fail(err)
 		} else {
-			serverCall.Reply(&drivepb.BlockStates{DriveTimeUs: uint64(time.Since(startTime).Microseconds())})
+			serverCall.Reply(&drivepb.BlockStates{DriveTimeUs: measureDriveTimeUs(startTime)})
 		}
 	}
 	call, err := s.resolveShardCall(request, serverCall.Payload)
@@ -158,7 +158,8 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 	})
 }
 
-func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+func handleRead(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
+	startTime := time.Now()
 	allowCache := call.class == ClassClient && call.drive.readHistory.recordRead(call.key, call.FirstBlock)
 	blocks, states, err := call.drive.read(ctx, call.class, call.ReadId, call.key, call.FirstBlock, call.BlockCount, allowCache)
 	if err == nil {
@@ -168,7 +169,12 @@ func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, e
 		blocks.Release()
 		return nil, rpc.Payload{}, err
 	}
-	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+	return &drivepb.BlockStates{DriveTimeUs: measureDriveTimeUs(startTime)}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+}
+
+// measureDriveTimeUs returns at least 1, because a client takes zero as unknown.
+func measureDriveTimeUs(startTime time.Time) uint64 {
+	return uint64(max(time.Since(startTime).Microseconds(), 1))
 }
 
 // handleCancelRead ignores a read that is not in the queue, because the sender accepts either outcome.
@@ -186,6 +192,6 @@ func handleReadAvailable(ctx context.Context, call shardCall) (*drivepb.BlockSta
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}
-	response := &drivepb.BlockStates{States: states, DriveTimeUs: uint64(time.Since(startTime).Microseconds())}
+	response := &drivepb.BlockStates{States: states, DriveTimeUs: measureDriveTimeUs(startTime)}
 	return response, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
 }

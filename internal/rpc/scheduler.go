@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -48,12 +49,14 @@ type Transfer struct {
 type windowLimits struct {
 	targetDelay            time.Duration
 	minBytes, initialBytes int
+	// congestedMinBytes is the value to which queues in the network can lower minBytes, or zero if they cannot.
+	congestedMinBytes int
 }
 
 var (
 	// sharedLimits apply within activityPeriod of traffic of a higher priority.
 	sharedLimits = [priorityCount]windowLimits{
-		PriorityLarge:      {targetDelay: 20 * time.Millisecond, minBytes: 2 << 20},
+		PriorityLarge:      {targetDelay: 20 * time.Millisecond, minBytes: 2 << 20, congestedMinBytes: 128 << 10},
 		PriorityBackground: {targetDelay: 10 * time.Millisecond, minBytes: 256 << 10},
 	}
 	// exclusiveLimits apply otherwise. They bound the delay of heartbeats and of the first small request.
@@ -65,6 +68,9 @@ const (
 	activityPeriod = time.Second
 	// baseLatencyDrift is the number of samples over which a base latency follows a lasting increase.
 	baseLatencyDrift = 1024
+	// The network is congested if it delays a transfer by minCongestionDelay, and by the round trips of TCP's slow start.
+	minCongestionDelay  = 60 * time.Millisecond
+	slowStartRoundTrips = 3
 )
 
 // Scheduler divides the node's link between index messages and small objects, large objects, and background work.
@@ -109,6 +115,7 @@ func newScheduler(waitSeconds *prometheus.CounterVec) *Scheduler {
 				sharedLimits:   sharedLimits[priority],
 				averageLatency: exclusiveLimits.targetDelay,
 				baseLatencies:  map[int]time.Duration{},
+				roundTrips:     map[int]time.Duration{},
 			}
 		}
 	}
@@ -172,14 +179,14 @@ type Grant struct {
 	hasEnded       bool
 }
 
-// Release ends a transfer whose call has returned err. Unless it has failed, its latency without serviceTime adjusts
-// the window. serviceTime is the time at a drive that has its own scheduler, or zero.
-func (g *Grant) Release(serviceTime time.Duration, err error) { g.end(serviceTime, err == nil) }
+// Release ends a transfer whose call has returned err. Unless it has failed, its latency adjusts the window.
+// driveTime is the part of that latency at the drive, or zero if it is unknown.
+func (g *Grant) Release(driveTime time.Duration, err error) { g.end(driveTime, err == nil) }
 
 // Discard ends a transfer whose latency says nothing about the link.
 func (g *Grant) Discard() { g.end(0, false) }
 
-func (g *Grant) end(serviceTime time.Duration, isSample bool) {
+func (g *Grant) end(driveTime time.Duration, isSample bool) {
 	if g == nil {
 		return
 	}
@@ -196,7 +203,7 @@ func (g *Grant) end(serviceTime time.Duration, isSample bool) {
 		q.removeInFlightLocked(index)
 	}
 	if isSample {
-		q.adjustWindowLocked(g, serviceTime)
+		q.adjustWindowLocked(g, driveTime)
 	}
 	q.dispatchLocked()
 }
@@ -214,6 +221,8 @@ type transferQueue struct {
 	inFlightBytes  int
 	creditBytes    int                   // Transfers past their deadline may exceed the window by this.
 	baseLatencies  map[int]time.Duration // By site.
+	roundTrips     map[int]time.Duration // By site, the shortest time of a transfer in the network.
+	minBytesCut    int                   // By how much congestion has lowered sharedLimits.minBytes.
 	averageLatency time.Duration
 	limitedTime    time.Time // When a transfer last had to wait.
 	expiryTimer    *time.Timer
@@ -223,7 +232,9 @@ type transferQueue struct {
 
 func (q *transferQueue) selectLimits() windowLimits {
 	if q.higherActivity.isRecent() {
-		return q.sharedLimits
+		limits := q.sharedLimits
+		limits.minBytes -= q.minBytesCut
+		return limits
 	}
 	return exclusiveLimits
 }
@@ -286,11 +297,29 @@ func (q *transferQueue) removeInFlightLocked(index int) {
 	q.inFlight = slices.Delete(q.inFlight, index, index+1)
 }
 
-func (q *transferQueue) adjustWindowLocked(finished *Grant, serviceTime time.Duration) {
+// adjustMinWindowLocked lowers the minimum of the window while the network delays transfers. The minimums of all nodes
+// together may exceed the queue of a narrow link, whose packet losses then stall small objects. The queues of drives do
+// not lower it, because a hard disk always exceeds the target delay (journal/link-overload.md).
+func (q *transferQueue) adjustMinWindowLocked(finished Transfer, networkTime time.Duration) {
+	roundTrip := min(cmp.Or(q.roundTrips[finished.Site], networkTime), networkTime)
+	q.roundTrips[finished.Site] = roundTrip
+	step := finished.ByteCount / 2
+	if networkTime-roundTrip <= max(minCongestionDelay, slowStartRoundTrips*roundTrip) {
+		step = -step
+	}
+	q.minBytesCut = min(max(q.minBytesCut+step, 0), q.sharedLimits.minBytes-q.sharedLimits.congestedMinBytes)
+}
+
+func (q *transferQueue) adjustWindowLocked(finished *Grant, driveTime time.Duration) {
+	latency := time.Since(finished.startTime)
+	q.averageLatency += (latency - q.averageLatency) / 8
+	switch networkTime := max(latency-driveTime, 1); {
+	case finished.transfer.Priority == PriorityBackground: // The drive's own scheduler limits it.
+		latency = networkTime
+	case driveTime > 0: // Small objects share the drive's queue, so the window of large ones yields to that delay too.
+		q.adjustMinWindowLocked(finished.transfer, networkTime)
+	}
 	limits := q.selectLimits()
-	duration := time.Since(finished.startTime)
-	q.averageLatency += (duration - q.averageLatency) / 8
-	latency := max(duration-serviceTime, 0)
 	base, isKnown := q.baseLatencies[finished.transfer.Site]
 	switch {
 	case !isKnown || latency < base:

@@ -217,3 +217,47 @@ func TestWaitingTransfersStartByDeadlineUnlessCanceled(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyQueuesInTheNetworkLowerTheMinWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queueDelay, fullCount = 300 * time.Millisecond, (2 << 20) / testTransferBytes
+		scheduler := newScheduler(newMetrics(nil).linkWaitSeconds)
+		// runRound starts as many transfers as the window admits, and returns their number.
+		runRound := func(networkTime, driveTime time.Duration) int {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			scheduler.RecordSmallTransfer(Send, 0)
+			var grants []*Grant
+			for {
+				grant, err := scheduler.Acquire(ctx, Transfer{ByteCount: testTransferBytes, Deadline: time.Now().Add(time.Hour)})
+				if err != nil {
+					break
+				}
+				grants = append(grants, grant)
+			}
+			time.Sleep(networkTime + driveTime)
+			for _, grant := range grants {
+				grant.Release(driveTime, nil)
+			}
+			return len(grants)
+		}
+		runRound(testRoundTrip, time.Millisecond)
+		for _, phase := range []struct {
+			name                   string
+			networkTime, driveTime time.Duration
+			expectedCount          int
+		}{
+			{"a queue at the drive", testRoundTrip, queueDelay, fullCount},
+			{"an unknown time at the drive", testRoundTrip + queueDelay, 0, fullCount},
+			{"a queue in the network", testRoundTrip + queueDelay, time.Millisecond, 1},
+			{"a queue at the drive afterwards", testRoundTrip, queueDelay, fullCount},
+		} {
+			for range 10 {
+				runRound(phase.networkTime, phase.driveTime)
+			}
+			if actual := runRound(phase.networkTime, phase.driveTime); actual != phase.expectedCount {
+				t.Errorf("%s: %d transfers are in flight, expected %d", phase.name, actual, phase.expectedCount)
+			}
+		}
+	})
+}
