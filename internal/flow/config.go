@@ -39,8 +39,11 @@ type Resource struct {
 	// DrainTime is the time in which admission corrects a deviation from TargetDelay. Admission
 	// oscillates unless it is at least twice the time from an admission to its measured delay.
 	DrainTime time.Duration
-	// MinRate is the cost per second that is admitted at any delay.
+	// MinRate is the cost per second that is admitted at any throughput.
 	MinRate float64
+	// IsShared is set if all gateways together can overload the resource at MinRate. That rate then falls in
+	// proportion while completed work shows a delay above TargetDelay.
+	IsShared bool
 }
 
 // StripeConfig has the parameters of a StripeBatcher (journal/stripe-batching.md).
@@ -119,9 +122,9 @@ func DefaultConfig() Config {
 
 		WriteCPU:    Resource{Name: "write_cpu", Refusal: ErrGatewayOverloaded, TargetDelay: 50 * ms, DrainTime: 500 * ms, MinRate: 50},
 		ReadCPU:     Resource{Name: "read_cpu", Refusal: ErrGatewayOverloaded, TargetDelay: 250 * ms, DrainTime: 1000 * ms, MinRate: 50},
-		SmallWrites: Resource{Name: "small_writes", Refusal: ErrStorageOverloaded, TargetDelay: 500 * ms, DrainTime: 2000 * ms, MinRate: 1e6},
-		BulkWrites:  Resource{Name: "bulk_writes", Refusal: ErrStorageOverloaded, TargetDelay: 1000 * ms, YieldDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6},
-		Reads:       Resource{Name: "reads", Refusal: ErrReadsOverloaded, TargetDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6},
+		SmallWrites: Resource{Name: "small_writes", Refusal: ErrStorageOverloaded, TargetDelay: 500 * ms, DrainTime: 2000 * ms, MinRate: 1e6, IsShared: true},
+		BulkWrites:  Resource{Name: "bulk_writes", Refusal: ErrStorageOverloaded, TargetDelay: 1000 * ms, YieldDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6, IsShared: true},
+		Reads:       Resource{Name: "reads", Refusal: ErrReadsOverloaded, TargetDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6, IsShared: true},
 		IndexRange:  Resource{Name: "index_range", Refusal: ErrRangeOverloaded, TargetDelay: 40 * ms, DrainTime: 600 * ms, MinRate: 2},
 
 		Stripes: StripeConfig{

@@ -90,6 +90,9 @@ func (l *Limiter) Admit(now time.Time, client Client, cost int) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.bucket.markActive(now, client)
+	if now.Sub(l.intervalStart) > l.config.RateWindow { // Only admitted work can show that the delay has ended.
+		l.bucket.rate = max(l.bucket.rate, l.resource.MinRate)
+	}
 	if !now.Before(l.overloadEnd) || l.bucket.take(now, client, float64(cost)) {
 		return nil
 	}
@@ -284,5 +287,9 @@ func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {
 	if throughput > minCapacityGrowth*l.lastQueueThroughput || shortQueueWindows > maxArrivalWindows {
 		factor *= max(1, shortQueueWindows)
 	}
-	l.bucket.rate = max(factor*throughput, l.resource.MinRate)
+	minRate := l.resource.MinRate
+	if l.resource.IsShared && delay > l.resource.TargetDelay {
+		minRate *= l.resource.TargetDelay.Seconds() / delay.Seconds()
+	}
+	l.bucket.rate = max(factor*throughput, minRate)
 }

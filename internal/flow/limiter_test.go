@@ -252,3 +252,36 @@ func TestOverloadEndsForAClientWithBursts(t *testing.T) {
 		t.Errorf("%d requests were refused after 12 s without a queue, expected none", refusedCount)
 	}
 }
+
+func TestResourceBelowTheMinRateHasABoundedDelayAndRecovers(t *testing.T) {
+	const load = 0.009 // Nine tenths of MinRate.
+	model := newQueueModel()
+	model.capacity = load * modelCapacity / 2
+	model.run(time.Minute, load)
+	if result := model.run(30*time.Second, load); result.maxDelay > 3*time.Second || result.goodputShare < 0.8 {
+		t.Errorf("the result is %+v, expected a delay of at most 3s and a goodput share of at least 0.8", result)
+	}
+	model.capacity = modelCapacity
+	model.run(10*time.Second, load)
+	if actual := model.run(10*time.Second, load).refusedCounts[0]; actual > 0 {
+		t.Errorf("%d requests refused after the capacity has returned, expected none", actual)
+	}
+}
+
+func TestMinRateReturnsWhenNoWorkCompletes(t *testing.T) {
+	model := newQueueModel()
+	limiter, now := model.limiter, model.now
+	for range 20 {
+		now = now.Add(limiter.config.Interval)
+		limiter.RecordDelay(now, time.Minute)
+	}
+	admittedCount := 0
+	for range 500 {
+		if now = now.Add(10 * time.Millisecond); limiter.Admit(now, 0, photoBytes) == nil {
+			admittedCount++
+		}
+	}
+	if admittedCount < 30 || admittedCount > 50 {
+		t.Errorf("%d requests admitted in 5 s, expected about 40", admittedCount)
+	}
+}
