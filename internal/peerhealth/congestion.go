@@ -25,6 +25,10 @@ const (
 	// A site that is congested for slowSitePeriod, while the delayed shares of both others are below idleShare, is slow.
 	slowSitePeriod = 600 * time.Millisecond
 	idleShare      = 0.2
+	// Large objects, and the losses of a general overload, congest single sites for seconds. Within disturbanceMemory
+	// of either, the first verdict on a site needs disturbedSlowSitePeriod.
+	disturbedSlowSitePeriod = 4 * time.Second
+	disturbanceMemory       = 30 * time.Second
 	// The verdict lasts minAvoidanceDuration, and twice as long as the previous one if that ended within maxAvoidanceDuration.
 	minAvoidanceDuration = 15 * time.Second
 	maxAvoidanceDuration = 8 * time.Minute
@@ -37,6 +41,7 @@ type siteCongestion struct {
 	sampleTime    time.Time
 	onsetTime     time.Time // Zero unless the delayed share is high.
 	congestedTime time.Time // Of the last request at which the site was congested.
+	busyTime      time.Time // Of the last request at which the delayed share was at least idleShare.
 }
 
 func (c *siteCongestion) recordLatency(now time.Time, latency time.Duration) {
@@ -60,6 +65,9 @@ func (c *siteCongestion) recordLatency(now time.Time, latency time.Duration) {
 	case c.delayedShare >= congestedShare && c.onsetTime.IsZero():
 		c.onsetTime = now
 	}
+	if c.delayedShare >= idleShare {
+		c.busyTime = now
+	}
 	if c.hasLasted(now, congestionPeriod) {
 		c.congestedTime = now
 	}
@@ -73,8 +81,9 @@ func (c *siteCongestion) isCongested(now time.Time) bool {
 	return now.Sub(c.congestedTime) < congestionMemory
 }
 
-func (c *siteCongestion) hasSpareCapacity(now time.Time) bool {
-	return now.Sub(c.sampleTime) < congestionMemory && c.delayedShare < idleShare && !c.isCongested(now)
+// hasSpareCapacity reports whether the site has answered without a queue throughout period.
+func (c *siteCongestion) hasSpareCapacity(now time.Time, period time.Duration) bool {
+	return now.Sub(c.sampleTime) < congestionMemory && c.delayedShare < idleShare && now.Sub(c.busyTime) >= period && !c.isCongested(now)
 }
 
 // slowSiteDetector finds the one site whose link or drives delay an Operation, while the others could take its load.
@@ -89,18 +98,34 @@ type slowSiteDetector struct {
 	isWithdrawn bool
 }
 
-func (d *slowSiteDetector) recordLatency(site int, now time.Time, latency time.Duration) {
+// selectPeriod returns how long site must be the only congested one. largeTime is that of the last request for a large object.
+func (d *slowSiteDetector) selectPeriod(site int, now, largeTime time.Time) time.Duration {
+	if site == d.slowSite && !d.isWithdrawn && now.Sub(d.endTime) < disturbanceMemory {
+		return slowSitePeriod
+	}
+	isDisturbed := now.Sub(largeTime) < disturbanceMemory
+	for other := range d.sites {
+		isDisturbed = isDisturbed || other != site && now.Sub(d.sites[other].congestedTime) < disturbanceMemory
+	}
+	if isDisturbed {
+		return disturbedSlowSitePeriod
+	}
+	return slowSitePeriod
+}
+
+func (d *slowSiteDetector) recordLatency(site int, now, largeTime time.Time, latency time.Duration) {
 	congestion := &d.sites[site]
 	congestion.recordLatency(now, latency)
 	if now.Before(d.endTime) {
 		d.isWithdrawn = d.isWithdrawn || site != d.slowSite && congestion.hasLasted(now, slowSitePeriod)
 		return
 	}
-	if !congestion.hasLasted(now, slowSitePeriod) {
+	period := d.selectPeriod(site, now, largeTime)
+	if !congestion.hasLasted(now, period) {
 		return
 	}
 	for other := range d.sites {
-		if other != site && !d.sites[other].hasSpareCapacity(now) {
+		if other != site && !d.sites[other].hasSpareCapacity(now, period) {
 			return
 		}
 	}

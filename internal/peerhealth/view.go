@@ -46,6 +46,7 @@ type View struct {
 	stragglerBytes   int
 	comparisonTime   time.Time // Of the last call of compareNodes.
 	slowSites        [ClientAppend + 1]slowSiteDetector
+	largeRequestTime time.Time // When the last request for a large object ended.
 	// unavailableSites is cached for assessedMap.
 	assessedMap      *cluster.Map
 	unavailableSites [erasure.SiteCount]bool
@@ -103,8 +104,10 @@ func (v *View) FinishRequest(request Request, err error) {
 	if err == nil {
 		v.recordLatency(request, now)
 	}
-	if err == nil && !request.IsLarge {
-		v.slowSites[request.operation].recordLatency(request.node.site, now, latency)
+	if request.IsLarge {
+		v.largeRequestTime = now
+	} else if err == nil {
+		v.slowSites[request.operation].recordLatency(request.node.site, now, v.largeRequestTime, latency)
 	}
 }
 
