@@ -103,10 +103,13 @@ type classResult struct {
 	P99Ms        float64 `json:"p99_ms"`
 }
 
-// runBenchmark sends PUTs and GETs with a mean of 160 KB, and verifies the answers. It returns the results by step and class.
-func (c *testCluster) runBenchmark(endpoints []string, rates string) (steps []map[string]classResult) {
+// The object sizes of a benchmark. smallSizes have a mean of 160 KB, and photoSizes include videos.
+const smallSizes, photoSizes = "20KB-300KB", "photo"
+
+// runBenchmark sends PUTs and GETs, and verifies the answers. It returns the results by step and class.
+func (c *testCluster) runBenchmark(endpoints []string, sizes, rates string) (steps []map[string]classResult) {
 	command := buildCommand(0, c.executable, "bench", "--target", c.targetPath, "--endpoint", strings.Join(endpoints, ","), "--rate", rates,
-		"--mix", "put=65,get=30", "--size", "20KB-300KB", "--preload", "20", "--timeout", "30s", "--json", "--quiet")
+		"--mix", "put=65,get=30", "--size", sizes, "--preload", "20", "--timeout", "30s", "--json", "--quiet")
 	command.Stderr = os.Stderr
 	output, err := command.Output()
 	c.requireSuccess(err)

@@ -30,7 +30,7 @@ func TestOverloadOfTheLinksBetweenSitesEndsWithItsLoad(t *testing.T) {
 		for site := 1; site <= cluster.SiteCount; site++ {
 			n.limitSite(site, 60)
 		}
-		steps := c.runBenchmark(slices.Concat(c.endpoints[:]...), "39:2s,195:10s,39:10s,39:8s")
+		steps := c.runBenchmark(slices.Concat(c.endpoints[:]...), smallSizes, "39:2s,195:10s,39:10s,39:8s")
 		requireServed(n.t, steps[3])
 	})
 }
@@ -42,10 +42,22 @@ func TestSlowSiteIsAvoidedAndReported(t *testing.T) {
 		n.limitSite(3, 12)
 		health := make(chan string)
 		time.AfterFunc(10*time.Second, func() { health <- c.readHealth() })
-		steps := c.runBenchmark(slices.Concat(c.endpoints[:2]...), "32:5s,32:8s")
+		steps := c.runBenchmark(slices.Concat(c.endpoints[:2]...), smallSizes, "32:5s,32:8s")
 		requireServed(n.t, steps[1])
 		if actual := <-health; !strings.Contains(actual, "SITE_SLOW") || !strings.Contains(actual, "site3 (gateways") {
 			n.t.Errorf("health is %q, expected SITE_SLOW for site3", actual)
 		}
+	})
+}
+
+// The large objects of the burst congest single sites, which is no reason to write without one.
+func TestOverloadWithLargeObjectsEndsWithItsLoad(t *testing.T) {
+	runInNamespace(t, func(n *network) {
+		c := startCluster(n)
+		for site := 1; site <= cluster.SiteCount; site++ {
+			n.limitSite(site, 60)
+		}
+		steps := c.runBenchmark(slices.Concat(c.endpoints[:]...), photoSizes, "35:2s,175:15s,35:10s,35:10s")
+		requireServed(n.t, steps[3])
 	})
 }
