@@ -51,15 +51,41 @@ The base is now the fastest unit to the most distant site, which a drop-tail que
 | A drive's writes | 64 MiB | **Is written.** A gateway has at most one window there |
 | A drive's reads | The limiter of reads | Is cancelled by a message |
 
-## Still open: large objects on such links
+## Large objects on such links
 
-The overload also ends with large objects, but more slowly, and the burst wastes much of the links. The link's scheduler lets each gateway have 2 MiB of them in flight in each direction, which is again
+With large objects the overload ended more slowly, and the burst wasted much of the links. The link's scheduler let each gateway have 2 MiB of them in flight in each direction, which is again
 more than these links queue. One run each; the base load is 35 PUT/s of the photo mix, and the burst five times that.
 
 | Least window of large objects | Small PUTs in the burst | Small GETs in the burst | Small PUTs in the next 10 s | In the 15 s after that; p99 |
 | --- | --- | --- | --- | --- |
-| **2 MiB** | 287 of 2,553 | 796 of 1,147 | 196 of 365 | 490 of 499; 3.4 s |
+| 2 MiB | 287 of 2,553 | 796 of 1,147 | 196 of 365 | 490 of 499; 3.4 s |
 | 128 KiB | 413 of 2,620 | 1,068 of 1,177 | 285 of 317 | 473 of 473; 3.0 s |
 
-Before the burst, p99 was already 0.8 and 0.5 s, because one video occupies these links for seconds. The smaller window was not kept: that window also yields to the queues of drives, and it was not tried on hard disks.
-It should fall below 2 MiB only for a delay in the network, which needs the time at the drive in the responses to client reads. Admitted large uploads also keep their guaranteed share, and are never shed once they have a stripe.
+Before the burst, p99 was already 0.8 and 0.5 s, because one video occupies these links for seconds. The smaller window was not kept as it was: that window also yields to the queues of drives, and it was not tried on hard disks.
+I expected a window that falls below 2 MiB only for a delay in the network to be the whole fix. It was one of three, and alone it changed little. The nodes' counters showed the other two:
+
+1. **The least window of large objects** now falls to 128 KiB while transfers spend 60 ms, and three round trips, more in the network than the fastest one. Responses to client reads carry the time
+   at the drive for that, so the queue of a hard disk does not lower it. A node of 0.4.0 reports no such time, and its transfers leave the least window as it is.
+2. **The least admitted rate** was 1 MB/s for each of three limiters in each of nine gateways, which is more than these links carry. After the burst, a gateway's 0.45 MB/s of small PUTs was never refused. A backlog is shed only beside
+   refusals, so admitted PUTs waited for a median of 6 to 7 s. That rate is now multiplied by the target delay over the measured one, and returns after a second without a completion.
+3. **False verdicts of [a slow site](slow-sites.md).** On equal links, gateways gave up stripes for a slow site 5 to 11 times in a run, and blamed all three sites. A large object, or TCP's backoff at the start and end of the burst,
+   congests one site for more than 0.6 s. Each verdict then put three times the bytes on the other links for 15 s. Within 30 s of a large object or of congestion in another site, a first verdict now needs 4 s,
+   throughout which both others must be without a queue. A site that is really slow is thus avoided 3.4 s later under the photo mix; the retries still end after 0.6 s.
+
+The same load, on four cores of a busy machine, one run for each row. The last three columns count small PUTs.
+
+| Changes | Two-site stripes | In the burst | In the next 10 s; p50 | In the 10 s after that; p50 |
+| --- | --- | --- | --- | --- |
+| None | 187 | 335 of 2,590 | 168 of 349; 7.3 s | 294 of 337; 2.3 s |
+| 1 | 123 | 323 of 2,560 | 229 of 376; 6.0 s | 331 of 355; 291 ms |
+| 1, and a constant least rate of 100 KB/s | 253 | 270 of 2,596 | 161 of 356; 1.2 s | 333 of 351; 141 ms |
+| That, without any verdict on a slow site | 25 | 393 of 2,567 | 299 of 373; 463 ms | 345 of 348; 69 ms |
+| 1, no verdicts, and a link window of at least 512 KiB for small stripes | | 463 of 2,550 | 132 of 373; 5.4 s | 271 of 339; 2.1 s |
+| 2 and 3 | | 340 of 2,592 | 145 of 351; 1.5 s | 282 of 331; 455 ms |
+| **1, 2 and 3** | 50 | 359 of 2,587 | 263 of 361; 1.0 s | 351 of 351; 83 ms |
+| The same, another seed | 8 | 310 of 2,597 | 257 of 352; 471 ms | 348 of 349; 77 ms |
+
+The constant 100 KB/s was not kept: one aborted transfer of 8 MiB would leave a debt of 80 s, during which nothing completes that could raise the rate.
+
+The overload now ends within 10 s, but a quarter of the small PUTs in those seconds is still refused. Large uploads also get more than their share of the burst: 26 and 49 of 55 succeeded, against an eighth of the small ones.
+They are too rare for their limiter to sample, keep their guaranteed share, and are never shed once they have a stripe.

@@ -13,7 +13,7 @@ They stay usable, so the loss of another site needs no new verdict. The durabili
 
 - An avoided link is idle and looks healthy, so small probes prove nothing. The verdict expires after 15 s, and lasts twice as long each time, up to 8 minutes. Clients pay for each retry with about a second of delay.
 - Two sites need 1.8 to 3 times the bandwidth, and nobody knows beforehand whether they have it. If one of them becomes congested, the verdict is withdrawn, and none is made until it would have expired.
-- Large objects are no evidence. Their window fills the narrowest link of any cluster.
+- Large objects are no evidence. Their window fills the narrowest link of any cluster. They also delay the small requests behind them, which [caused false verdicts](link-overload.md#large-objects-on-such-links), so a first verdict beside them needs 4 s.
 
 | One run each, from 10 to 40 s | PUTs | Late | PUT p99, ms | GET p99, ms |
 | --- | --- | --- | --- | --- |
