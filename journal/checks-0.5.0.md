@@ -59,3 +59,19 @@ The saved second commit and the added cross-checks therefore about cancel in CPU
 - Every move or replacement of a voter now scans the range on all replicas. The cost for large stores is unmeasured.
 - On drives of 32 MiB, rebalancing filled a drive to 94 to 98%, against 83% in 0.4.0. Stale heartbeats are the suspected cause.
 - A development cluster reports `SPACE_LOW` once its host's filesystem has under 15% available, which fails every test that waits for a healthy cluster on that filesystem.
+
+## Repair and stalled machines
+
+One find gave a wrong margin, and three delayed the weakest extents; [backfill-prefix.md](backfill-prefix.md) has them. No check lost an object. All ran on four busy cores, on real processes unless the row says otherwise.
+
+| Check | Result |
+| --- | --- |
+| 18+18 on 12 and 18 machines; one to three are paused at a time for 0.1 to 4 s, at 60 PUT/s. Then a site and a drive are destroyed. | Seven runs, three of them without waiting for the backfill. Every object was read back. |
+| The backfill after such pauses, on 18 machines | It ended 4, 9 and 7 s after the last pause could begin, and read 4.0, 5.9 and 5.8 bytes per byte. Reads sent 12 to 39 damage reports for 80 to 180 shards. |
+| PUTs are acknowledged without four slots of one site. Those machines and the writer are killed, and a second site and a drive destroyed. | Twice, the seal kept the stripes on 19 slots, and every object was readable. Without six slots, no PUT was acknowledged in that half second. |
+| An upgrade from 0.4.0 under load, with pauses, a killed gateway and deleted drives in both halves | Three runs without a violation. In the last, no sampled key of an extent with absent files was located there: they were aborted stripes. |
+| Relayed rebuilds with damaged sources, cut links and restarting sources | Twice, the backlog ended while the links were cut, and the files equalled the originals. |
+| Partitions of a relay in one or both directions, and a paused relay, in virtual time | Each costs about 10 s once. A source with wrong bytes and valid trailers in half of its file made a rebuild of 7 s take 53. |
+| 54+42 under load, with a site down | Preloading and repacking 1.5 GB took 72 s, which alone exceeds the timeout of the [runs without a result](relayed-triples.md#against-040). The rebuild then took 12.5 s for 88 MB, at 43 bytes read per byte, and no PUT was late. |
+
+Nothing was repeated at full size, and no run raised the round trip between sites.
