@@ -62,7 +62,7 @@ more than these links queue. One run each; the base load is 35 PUT/s of the phot
 | 128 KiB | 413 of 2,620 | 1,068 of 1,177 | 285 of 317 | 473 of 473; 3.0 s |
 
 Before the burst, p99 was already 0.8 and 0.5 s, because one video occupies these links for seconds. The smaller window was not kept as it was: that window also yields to the queues of drives, and it was not tried on hard disks.
-I expected a window that falls below 2 MiB only for a delay in the network to be the whole fix. It was one of three, and alone it changed little. The nodes' counters showed the other two:
+I expected a window that falls below 2 MiB only for a delay in the network to be the whole fix. It was one of four, and alone it changed little. The nodes' counters showed the next two:
 
 1. **The least window of large objects** now falls to 128 KiB while transfers spend 60 ms, and three round trips, more in the network than the fastest one. Responses to client reads carry the time
    at the drive for that, so the queue of a hard disk does not lower it. A node of 0.4.0 reports no such time, and its transfers leave the least window as it is.
@@ -87,5 +87,15 @@ The same load, on four cores of a busy machine, one run for each row. The last t
 
 The constant 100 KB/s was not kept: one aborted transfer of 8 MiB would leave a debt of 80 s, during which nothing completes that could raise the rate.
 
-The overload now ends within 10 s, but a quarter of the small PUTs in those seconds is still refused. Large uploads also get more than their share of the burst: 26 and 49 of 55 succeeded, against an eighth of the small ones.
-They are too rare for their limiter to sample, keep their guaranteed share, and are never shed once they have a stripe.
+Those three were not enough: the test on real TCP failed in one of three runs, with 308 of 320 PUTs from 10 s after the burst. Large uploads still got more than their share, 26 of 54 and 49 of 55 against an eighth of the
+small ones. They are too rare for their limiter to sample, and once admitted they keep their guaranteed share for up to 12 s.
+
+4. **Large uploads also pass the limiter of small ones,** at no cost, while that limiter is active and the link window is below 1 MiB. An overload of drives alone does not shrink that window, and is unchanged.
+
+| All four changes | Two-site stripes | Large PUTs in the burst | Small PUTs in the burst | In the next 10 s; p50 | In the 10 s after that; p50 |
+| --- | --- | --- | --- | --- | --- |
+| Seed 1 | 27 | 21 of 53 | 648 of 2,591 | 322 of 380; 455 ms | 326 of 326; 77 ms |
+| Seed 2 | 12 | 22 of 54 | 383 of 2,594 | 298 of 322; 97 ms | 347 of 347; 75 ms |
+| Seed 3 | 30 | 12 of 53 | 410 of 2,660 | 327 of 339; 199 ms | 333 of 333; 93 ms |
+
+Two of those runs still showed `SITE_SLOW` for a while. Admitted PUTs took up to 14 s during the burst, because connections in TCP's backoff delay whole stripes.

@@ -170,3 +170,30 @@ func TestUploadsAreRefusedWhileNothingCompletes(t *testing.T) {
 		extenttest.RequireEqual(t, "refusals after the stall", refusedCount, 0)
 	})
 }
+
+func TestLargeUploadsAreRefusedLikeSmallOnesInAnOverloadOfTheLinks(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		const attemptCount = 200
+		target, _ := f.startObservedWriter()
+		countAdmittedLargeUploads := func() (admittedCount int) {
+			for range attemptCount {
+				if target.Admit(0, 2*minBulkRecordSize) == nil {
+					admittedCount++
+				}
+				time.Sleep(19 * time.Millisecond)
+			}
+			return admittedCount
+		}
+		f.limitSite(1, 500e3)
+		f.limitSite(2, 500e3)
+		var burst sync.WaitGroup
+		burst.Go(func() { f.offerUploads(t, target, 150, 9*time.Second) }) // Ten times the capacity.
+		time.Sleep(5 * time.Second)
+		if actual := countAdmittedLargeUploads(); actual == 0 || actual > attemptCount/4 {
+			t.Errorf("%d of %d large uploads admitted in the overload, expected some and at most a quarter", actual, attemptCount)
+		}
+		burst.Wait()
+		time.Sleep(time.Second)
+		extenttest.RequireEqual(t, "large uploads admitted afterwards", countAdmittedLargeUploads(), attemptCount)
+	})
+}

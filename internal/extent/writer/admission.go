@@ -18,7 +18,20 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 	if size >= 0 && size < MinBulkRecordSize {
 		return w.small.limiter.Admit(time.Now(), client, int(size))
 	}
+	// Large uploads are too rare to sample an overload of the links, and would outlast it. They are refused at least as often as small ones.
+	if w.isLinkOverloaded() {
+		if err := w.small.limiter.Admit(time.Now(), client, 0); err != nil {
+			return err
+		}
+	}
 	return w.bulk.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
+}
+
+// isLinkOverloaded reports whether small uploads are limited, and the network does not carry one large record in time.
+func (w *Writer) isLinkOverloaded() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.small.linkWindow.MaxBytes() < MinBulkRecordSize && w.small.limiter.IsOverloaded(time.Now())
 }
 
 // isWindowFullLocked reports whether the stream's next stripe must wait for an acknowledgment.
