@@ -107,6 +107,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Health hid a stalled change log while control was unavailable](bug-health-hid-stalled-log-without-control.md)
 - [Health reports an outage for leaders behind a failed link](bug-health-misses-leaders-behind-a-failed-link.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
+- [A running gateway encrypted new objects under a lost master key](bug-gateway-encrypted-under-a-lost-key.md)
 - [One hung drive blocked the rollback check, and every PUT](bug-hung-drive-blocks-rollback-check.md)
 - [A hung drive hid all drives of its node from a recovery](bug-hung-drive-hid-its-node-from-recovery.md)
 - [A hung index drive blocked the start of its node](bug-hung-index-drive-blocks-start.md)

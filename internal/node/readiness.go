@@ -53,7 +53,7 @@ func (n *Node) CheckReady() error {
 		return errors.New("the index has not been created yet")
 	case len(clusterMap.Groups) == 0:
 		return errors.New("no placement group has been created yet")
-	case clusterMap.IsEncrypted() && keyring.FindWriteKey(clusterMap) == nil:
+	case clusterMap.IsEncrypted() && clusterMap.MasterKey != nil && keyring.FindWriteKey(clusterMap) == nil:
 		return errors.New("the first cluster key is not stored on the data drives yet")
 	case clusterMap.Nodes[n.self.ID()].GetAddress() != n.mapNode.Address:
 		return errors.New("the cluster map does not have the node's address yet")

@@ -47,6 +47,9 @@ func (c *Cache) WaitForWriteKey(ctx context.Context) (*encryption.ClusterKey, er
 func (c *Cache) findWriteKey() (key *encryption.ClusterKey, isDecided bool, err error) {
 	clusterMap := c.Source.Map()
 	wrapped := FindWriteKey(clusterMap)
+	if wrapped == nil && clusterMap.IsEncrypted() && clusterMap.MasterKey == nil {
+		return nil, true, fmt.Errorf("%w: the key ring has no usable key, and no master key is active", flow.ErrMasterKeyWrong)
+	}
 	if wrapped == nil {
 		return nil, clusterMap.Version > 0 && !clusterMap.IsEncrypted(), nil
 	}

@@ -48,12 +48,13 @@ func findKey(ring *clusterpb.KeyRing, id encryption.KeyID) *clusterpb.ClusterKey
 
 // FindWriteKey returns the key that encrypts new objects, or nil. It is the last archived one of the active master key or,
 // until there is one, of the ring. A merge can append an older key after a newer one.
+// A lost key does not qualify, although a running gateway can still have it in its Cache.
 func FindWriteKey(m *cluster.Map) (writeKey *clusterpb.ClusterKey) {
 	for _, key := range slices.Backward(m.KeyRing.GetKeys()) {
 		if key.IsArchived && key.MasterKeyId == m.MasterKey.GetId() {
 			return key
 		}
-		if key.IsArchived && writeKey == nil {
+		if key.IsArchived && !key.IsLost && writeKey == nil {
 			writeKey = key
 		}
 	}
