@@ -75,3 +75,17 @@ One find gave a wrong margin, and three delayed the weakest extents; [backfill-p
 | 54+42 under load, with a site down | Preloading and repacking 1.5 GB took 72 s, which alone exceeds the timeout of the [runs without a result](relayed-triples.md#against-040). The rebuild then took 12.5 s for 88 MB, at 43 bytes read per byte, and no PUT was late. |
 
 Nothing was repeated at full size, and no run raised the round trip between sites.
+
+## Encryption with Object Lock and recoveries
+
+Finds: [a write under a lost key](bug-gateway-encrypted-under-a-lost-key.md), [versions that `undelete` left out](bug-undelete-lost-versions-of-a-recreated-bucket.md),
+and [an outdated backup that passed `verify`](bug-verify-accepted-an-outdated-backup.md). These found nothing:
+
+- At `449b61bc`, all 358 ceph/s3-tests in scope, with the 53 of locks and encryption, on nine processes.
+- One cluster of nine processes from 0.4.0: a multipart upload across `master-key create` with a replaced, a copied and an empty part, self-copies, range reads at chunk boundaries, `undelete`,
+  `repack_age` of 1 s, locks, rotations with a node and with a site down, a refused recovery with the former key file, and two recoveries of all metadata, one without a site.
+  Every object was read after each stage, and the locks held. `grep` found no new content, metadata or secret on the drives or in the logs.
+- 16 simulated clusters under load, each with three rotations that a crash of a site, the loss of control, or both followed within 3.5 s, and then the loss of all metadata. Half started without a master key.
+
+A jump of the monotonic clock on a node that is gateway and control leader was only reviewed, because virtual time cannot move one node's clock. So were repeated starts with clocks that are slightly ahead.
+Each can shorten a retention by up to two minutes, and repetitions add up.
