@@ -30,3 +30,9 @@ A gateway deletes at most 6,553 keys at a time per GiB of `memory_limit`.
 Of 200 requests from 30 clients with 1,000 keys each, 155 then got `SlowDown`: six fitted into the pool, and a pool refuses new requests once a wait has taken 250 ms.
 An entry with only a key now has no goroutine. All those of a request share one wait in the index client, and reserve 2 KiB each. A request also waits up to 5 s for the pool, whatever the
 earlier waits were. Entries with a version ID or a condition keep their goroutines, because each may need further steps for its lock. `TestThirtyConcurrentBulkDeletionsSucceed` covers this.
+
+## The shared wait made a closing bucket sequential
+
+Found by reading the change. A delete marker waits while a DeleteBucket has closed its bucket. The first attempts of a request's keys ran together, but each key then waited 100 ms and was repeated in turn, even
+after the bucket had opened again. In virtual time, with 30 ms between sites, the timeout of 10 s ended a request of 1,000 keys at the 62nd or 117th; the rest got errors, and no answer was wrong.
+`executeMutations` now repeats all delayed mutations together, and a single mutation takes the same path. `TestDeleteMarkersOfOneCallWaitTogetherForAClosingBucket` fails without it.

@@ -32,10 +32,7 @@ func (f *fixture) offerUploads(t *testing.T, writer *writer.Writer, uploadsPerSe
 		}
 	}
 	record := f.makeRecord(photoSize)
-	// Callers derive the admitted uploads from the exact number of offered ones.
-	offerCount := int(duration * time.Duration(uploadsPerSecond) / time.Second)
-	for ; offerCount > 0; time.Sleep(time.Second / time.Duration(uploadsPerSecond)) {
-		offerCount--
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(uploadsPerSecond)) {
 		if err := writer.Admit(0, photoSize); err != nil {
 			recordOutcome(err, 0)
 			continue

@@ -45,7 +45,8 @@ func TestOverloadOfTheLinksWaitsInTheGateway(t *testing.T) {
 		// The read shares its connection with the units of a stripe.
 		latency := f.probeSlot(record, 1, 1, func() { time.Sleep(4 * time.Second) })
 		burst.Wait()
-		if admittedCount := 10*capacityPerSecond*secondCount - refusedCount; admittedCount < capacityPerSecond*secondCount*8/10 || latency > 300*time.Millisecond {
+		const offeredCount = 10*capacityPerSecond*secondCount + 1 // offerUploads rounds its interval down.
+		if admittedCount := offeredCount - refusedCount; admittedCount < capacityPerSecond*secondCount*8/10 || latency > 300*time.Millisecond {
 			t.Errorf("%d uploads admitted, and a read took %v; expected 80%% of %d and at most 300ms", admittedCount, latency, capacityPerSecond*secondCount)
 		}
 		requireSlowSites(t, peers)
