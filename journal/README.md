@@ -430,3 +430,4 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The master key and the key ring](master-key.md)
 - [Encryption at rest](encryption.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Intermittent tests of 0.5.0](intermittent-tests-0.5.0.md)
