@@ -93,3 +93,20 @@ Each can shorten a retention by up to two minutes, and repetitions add up.
 
 [Three tests were intermittent](intermittent-tests-0.5.0.md). In virtual time, DeleteObjects [failed most of its keys beside a DeleteBucket](bug-bulk-deletions-exceed-memory.md#the-shared-wait-made-a-closing-bucket-sequential),
 and kept every hidden version while versioning was being enabled. The completion of an upload with recent parts was only reviewed: it ignores damage that control has recorded in the last 2 s and that the map does not show.
+
+## Operating without a site
+
+A model that had not written this part checked it on four cores that other work shared. It found no loss and no wrong answer, and three defects:
+[provisional seals](bug-provisional-seal-forgot-its-proof.md), [concurrent maintenance](bug-maintenance-requests-exchanged-votes.md) and [moves to an approved node](bug-moves-voided-an-approved-stop.md).
+
+| Check, one run each | Result |
+| --- | --- |
+| `measure outage -ending return` on 21 processes at 15 PUT/s, before the fixes | Converged in 64 s. 24,166 operations had no violation, also without another site and a drive. The latency objective was **missed** in two minutes: 96.6% and 94.9%. |
+| 42 nodes in virtual time: 17 ranges spread over four cells and 27 machines patched in the outage, then the return | Nine voters after 14 s, and healthy after 29 s, with a correct history. It had one drive per node and no wide groups. The slow return on 42 processes is therefore probably load. |
+| 21 nodes in virtual time: another site fails 2 s or 6 s after the return | Every key was readable at once. |
+| The same after 0.2 s, twice | Readable after 2 s in one run. The other waited for the second site with `EVIDENCE_MISSING`, as documented. |
+| `site-lost` after every live slot of a provisionally sealed extent had moved | No loss, and no false finding on the row. |
+
+The schedules had stopped replacing a single absent voter, so their delay is shorter now. Seed 1 on real processes then changed the cell at least 9 times, and its 254,680 operations had no violation.
+It failed afterwards, because its check of the shard files did not know tombstones. That check is corrected, and **the schedule's later phases have not run since**.
+A site that flaps between an approval and the stop was only read in the code.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,7 +62,8 @@ func (c *testCluster) listShardFiles() (paths []string) {
 			paths = append(paths, listFiles(directory, "/shards/")...)
 		}
 	}
-	return paths
+	// The tombstones of deleted extents share those directories.
+	return slices.DeleteFunc(paths, func(path string) bool { return filepath.Ext(path) == ".del" })
 }
 
 // checkShardFiles reads the drives directly. Every object extent must have one file per slot, all of one size, with valid blocks only.
