@@ -13,8 +13,10 @@ import (
 
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -120,6 +122,11 @@ func (f *fixture) delayLeader(delays *atomic.Pointer[storeDelays], key index.Key
 		changes.Go(func() { _ = f.client.Split(ctx, []index.Key{key}) })
 	}
 	time.Sleep(drawDelay(300))
+	if random.IntN(4) == 0 {
+		for _, span := range rangestate.GetRowSpans(indexkey.Span{}) {
+			_ = f.Server(answeringFollowerID).Host().InjectRowLoss(span) // It fails for a store that has just failed.
+		}
+	}
 	delays.Store(next)
 	time.Sleep(100*time.Millisecond + drawDelay(400))
 	var crashedIDs []uint32
