@@ -110,3 +110,28 @@ A model that had not written this part checked it on four cores that other work 
 The schedules had stopped replacing a single absent voter, so their delay is shorter now. Seed 1 on real processes then changed the cell at least 9 times, and its 254,680 operations had no violation.
 It failed afterwards, because its check of the shard files did not know tombstones. That check is corrected, and **the schedule's later phases have not run since**.
 A site that flaps between an approval and the stop was only read in the code.
+## Follower commits, the leader's sync and the hold-down
+
+No acknowledged write was lost or missed. Two overload bugs were fixed: [planned transfers delayed a failover](bug-planned-transfers-delayed-a-failover.md), and
+[the overload of a distant range did not end](bug-overload-of-a-distant-range-did-not-end.md).
+
+With the wait of a leader's read removed, `TestHistoryIsLinearizableUnderFaults` passed 4 of 4 seeds. `TestAcknowledgedWriteIsReadWhileItsLeaderIsDelayed` is new, and failed 4 of 4.
+It reads each write from all sites at once, as an object, in both listings and as references. Meanwhile acknowledgments and syncs are delayed, ranges split and move, and the leader,
+its site or all stores lose power. It passed 60 seeds, and 60 more in which one store also loses its rows.
+
+The independent checker read four histories of real processes, with 20 ms between sites. Each run blocked the links from other sites to a leader, and transferred leaderships. Followers gave results in each.
+
+| Further faults | Requests | Result |
+| --- | --- | --- |
+| Kills of all nodes, pauses, partitions, a restored site | 62,040 | Two GETs got `drives_unavailable`. One site was cut off 10 s after another had been restored from old copies, which exceeds P4. |
+| Kills, crash points, damaged stores, 24 moved ranges | 54,817 | No violation |
+| An upgrade from 0.4.0, four nodes at a time | 48,996 | No violation |
+| Pauses, with the race detector in every node | 18,152 | No violation and no race |
+
+| Test | Runs | Result | Limit |
+| --- | --- | --- | --- |
+| `TestGrowingCommitLatencyIsRefused`, 350 ms | 114 | 1,094 to 1,114 PUT/s, at most 782 ms | 847 PUT/s, 1,400 ms |
+| The same, 20 ms | 75 | 1,084 to 1,109 PUT/s, at most 318 ms | 847 PUT/s, 700 ms |
+| `TestOverloadOfTheLeadersLinkEnds`, both factors | 110 | 248 to 270 PUT/s; all recovered | 224 PUT/s |
+
+I only read the code for the epoch floor, a bucket's emptiness, the change log's confirmations and the acknowledgments of a store with pins. Unsynced writes were lost only in virtual time.
