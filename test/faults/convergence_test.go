@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -62,8 +61,7 @@ func (c *testCluster) listShardFiles() (paths []string) {
 			paths = append(paths, listFiles(directory, "/shards/")...)
 		}
 	}
-	// The tombstones of deleted extents share those directories.
-	return slices.DeleteFunc(paths, func(path string) bool { return filepath.Ext(path) == ".del" })
+	return paths
 }
 
 // checkShardFiles reads the drives directly. Every object extent must have one file per slot, all of one size, with valid blocks only.
@@ -75,6 +73,9 @@ func (c *testCluster) checkShardFiles() error {
 	extents := map[uint64]extentFiles{}
 	hasLocalParity := false
 	for _, path := range c.listShardFiles() {
+		if filepath.Ext(path) == ".del" { // It is the tombstone of a deleted extent. verifyNoOrphans requires its removal.
+			continue
+		}
 		var extentID uint64
 		var slot int
 		if _, err := fmt.Sscanf(filepath.Base(path), "%x.%d", &extentID, &slot); err != nil {
