@@ -135,3 +135,30 @@ The independent checker read four histories of real processes, with 20 ms betwee
 | `TestOverloadOfTheLeadersLinkEnds`, both factors | 110 | 248 to 270 PUT/s; all recovered | 224 PUT/s |
 
 I only read the code for the epoch floor, a bucket's emptiness, the change log's confirmations and the acknowledgments of a store with pins. Unsynced writes were lost only in virtual time.
+
+## The data path's scheduling and transport
+
+No loss and no wrong answer was found. An overload with large objects had [four causes](link-overload.md#large-objects-on-such-links); with all fixed, its test on real TCP passed nine of nine runs, and 75 to 98% of the small PUTs succeeded in the first 10 s.
+An upload also kept the sent units of all its stripes from the garbage collector. That was found by reading, and a test shows it; 100 slow uploads for 50 s showed no clear difference in memory.
+
+Each of these ran once, on real processes:
+
+- A build that overwrites every released buffer served a tenfold burst with an MTU of 1,500, in which a site was cut off. Every answer was right, and every request succeeded from 10 s after the burst.
+- That build stored 327 sizes around the boundaries of blocks, chunks, segments and records. Their ETags equalled Python's MD5, and their bytes and ranges were right, also with a site killed. After 900 aborted transfers the same PUTs all succeeded, in 2.9 s against 1.5 s on a busy machine.
+- With every node on one processor, an ext4 drive was frozen for 10 s. No PUT below 1 MiB took over 62 ms. A step from 20 to 400 PUT/s then had no refusal, and none took over 146 ms.
+- Sites that receive 400, 100 and 200 Mbit/s, 70 ms apart, caused no `SITE_SLOW` and no failure at 35 PUT/s.
+
+**Large transfers are slower than in 0.4.0.** These are three alternating runs on an idle 32-core machine, with 20 ms between sites, objects of 32 MiB and steps of 2 s:
+
+| | 0.4.0 | `f6860880` |
+| --- | --- | --- |
+| One GET at a time, MB/s | 449, 461, 451 | 348, 334, 354 |
+| Eight GETs, MB/s | 3,320, 3,315, 3,341 | 2,852, 2,841, 2,783 |
+| One PUT at a time, MB/s | 175, 260, 282 | 192, 189, 139 |
+| Eight PUTs, MB/s | 1,327, 2,028, 2,129 | 1,908, 2,170, 2,123 |
+| PUT p99 of the main job beside 2,000 phones for 10 s, ms | 130, 141, 158 | 101, 105, 95 |
+| Its GET p99, ms | 50, 54, 50 | 65, 62, 57 |
+| Peak RSS of that gateway, MiB | 859, 823, 803 | 838, 826, 825 |
+
+No phone's request failed. On four busy cores, a fixed `GOMAXPROCS` raised the single PUT from 141 and 156 to 172 and 174 MB/s, and did not help the GET. Each waited for the link's scheduler for about 0.1 s in 3 s.
+The decryption of a download is the next suspect, and is unmeasured.
