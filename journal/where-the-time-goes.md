@@ -82,3 +82,7 @@ At 80,000 PUT/s. The quantiles of the stages are interpolated in coarse histogra
 - **The timeouts are probably those of starved gateways,** which the clients kept using. The last gateway needed 274 ms on average to receive a body.
 - **Backfilling did not keep up, and that nearly cost availability.** Repair read 386 MB/s and wrote 4.6. It left 9 GB of skipped shards in 535 extents, while the scrubber read 587 MB/s. After the loss of 150 drives and the site,
   **two extents had a margin of 0,** ten of 1 and 45 of 2, and they still had it 35 s into the outage. Critical and urgent rebuilds then read 859 MB/s and wrote 11; the scrubber read 620 MB/s.
+
+## After the first speed work
+
+**Question.** Do follower commits, shorter stripes, the avoidance of slow machines and repair from triples remove those tails on real, uneven hosts, and do the margins hold? Both versions run on one set of machines.
