@@ -86,3 +86,59 @@ At 80,000 PUT/s. The quantiles of the stages are interpolated in coarse histogra
 ## After the first speed work
 
 **Question.** Do follower commits, shorter stripes, the avoidance of slow machines and repair from triples remove those tails on real, uneven hosts, and do the margins hold? Both versions run on one set of machines.
+
+This is f8b36951, with encryption, on a new set of 498 machines. Their hosts withheld about 200 cores at 80,000 PUT/s, against 280 in the first run. 975ff35a followed on the same machines, once. Two mistakes limit the results:
+
+- **The results of 23 of the 78 clients were lost,** because their files exceeded a size limit when I gathered them. The whole load ran: the gateways counted 78,456 small uploads per second. A wide spread of latencies makes a larger file, so the
+  lost clients may have been the slower ones. The table has the other 55, and 29 of the 52 in the outage. Their histories had no violation.
+- **975ff35a got only 86% of the load,** because 11 clients started before its gateways listened. Its column has 44 clients.
+
+| Offered PUT/s | In time | PUT p50 / p99, ms (limit 42) | GET p50 / p99, ms (limit 21) | Refused; timed out | 975ff35a at 86% of that rate: in time; PUT p50 / p99 |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 99.88% | 91 / 170 | 44 / 114 | 0; 0 | 98.5%; 137 / 274 |
+| 40,000 | 99.67% | 101 / 195 | 48 / 120 | 0; 0 | 99.2%; 150 / 240 |
+| 60,000 | 97.8% | 110 / 926 | 50 / 1,065 | 319; 1,446 | 98.2%; 141 / 299 |
+| 80,000, with the date change | 97.4% | 124 / 827 | 53 / 795 | 2; 5,352 | 97.8%; 141 / 307 |
+| 100,000 | 95.8% | 154 / 795 | 64 / 664 | 0; 973 | 96.5%; 150 / 365 |
+| 40,000, the 10 s after the pause of a site | 96.1% | 120 / 1,008 | 50 / 170 | 0; 0 | |
+| 40,000, the next 35 s | 99.3% | 110 / 227 | 45 / 137 | 0; 0 | |
+| 40,000, the site returns | 99.1% | 108 / 240 | 46 / 141 | 0; 0 | |
+
+Every timeout in the first five rows belongs to one client, whose host withheld 62% of its processors and whose send delay had a p99 of 729 ms. Its bodies are the 86% of `receive` below. Without that client, 99.5, 99.07 and 97.4% were in time at 60,000, 80,000
+and 100,000 PUT/s, with a PUT p99 of 211, 248 and 307 ms and a GET p99 of 133, 158 and 231.
+
+At 80,000 PUT/s:
+
+| Stage, ms | Requests: p50 / p90 / p99 | Means of gateways: half / 90% / last | Share of slow uploads, % |
+| --- | --- | --- | --- |
+| receive | 1 / 4 / 37 | 1 / 4 / 230 | 86 |
+| batch | 19 / 43 / 49 | 20 / 22 / 27 | 2 |
+| send | 14 / 23 / 25 | 13 / 15 / 15 | 1 |
+| sync | 30 / 49 / 76 | 28 / 38 / 74 | 4 |
+| commit | 58 / 74 / 121 | 56 / 62 / 89 | 7 |
+
+| Half / 90% / last | Machines | Process, % | Kernel and other processes, % | Withheld, % | Idle, % | Waiting for a core, % of one | Disk busy, % | Sent, MB/s | µs per upload: process; machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| client | 55 | 12 / 14 / 17 | 23 / 25 / 31 | 7 / 27 / 62 | 56 / 60 / 65 | 46 / 74 / 177 | 0 / 0 / 0 | 168 / 175 / 204 | 263; 738 |
+| gateway | 156 | 18 / 19 / 23 | 31 / 34 / 37 | 7 / 26 / 59 | 44 / 48 / 54 | 71 / 102 / 125 | 0 / 0 / 0 | 205 / 220 / 246 | 1403; 3748 |
+| index | 37 | 24 / 28 / 33 | 13 / 16 / 17 | 6 / 24 / 39 | 53 / 74 / 100 | 64 / 110 / 131 | 13 / 24 / 30 | 8 / 12 / 15 | 618; 961 |
+| storage | 225 | 13 / 15 / 19 | 32 / 36 / 42 | 8 / 33 / 67 | 44 / 51 / 57 | 63 / 113 / 260 | 31 / 44 / 59 | 25 / 29 / 35 | 1124; 3822 |
+
+| Means | ms | Withheld, % | Busy, % | Sent, MB/s |
+| --- | --- | --- | --- | --- |
+| gateway, by upload: first 90% | 119.6 | 8.8 | 47.9 | 204.3 |
+| gateway, by upload: last 10% | 235.5 | 29.1 | 40.0 | 170.7 |
+| storage, by synced write: first 90% | 1.5 | 10.0 | 45.7 | 25.5 |
+| storage, by synced write: last 10% | 9.5 | 46.4 | 33.2 | 20.1 |
+| index, by log sync: first 90% | 0.9 | 7.5 | 33.9 | 7.9 |
+| index, by log sync: last 10% | 1.9 | 29.4 | 34.0 | 5.6 |
+
+- **The median is 2.4 times the limit at 40,000 PUT/s, and 2.9 times at 80,000.** The batch fell from 34 to 19 ms. The servers are idle for about half of their time, so they still mostly wait.
+- **Follower commits do nothing at this size.** Followers answered 376 of 10,000 commits per second, and 144 of 78,000. The commit's median is 58 ms, as before, against 28 on one machine. A store leaves the answer to the leader above about
+  625 requests per second, and 156 gateways exceed that at any of these rates, because each sends its own small batches. **This is the next bottleneck:** 30 ms of every PUT, and half of the slow time at 40,000 PUT/s.
+- **A GET takes 44 to 53 ms,** against 32 on one machine. I did not measure its stages. With many gateways, the same cause is likely.
+- **The paced send returns at 80,000 PUT/s:** 14 ms, against 2 at 40,000.
+- **The queue in front of slow storage machines did not appear in either version on these hosts,** so this run does not show that leaving slow groups removes it. Hedges are no longer denied.
+- **The processes take 3,145 µs per PUT,** 4.3 times their floor, and the kernel and the tunnel 5,390 more. 975ff35a took 3,317 at its lower rate, without encryption.
+- **The lowest margin in the outage was 2,** against 0. Critical and urgent rebuilds wrote 281 MB/s, against 11, but read 19 bytes per byte, because no triple is whole without a site. Seven extents stayed at that margin for at least 20 s
+  while higher ones were finished. One extent of 6 MB stayed at a margin of 5 for over a minute with all sites up; I did not find out why.
