@@ -91,7 +91,7 @@ A jump of the monotonic clock on a node that is gateway and control leader was o
 Each can shorten a retention by up to two minutes, and repetitions add up.
 ## Repeated tests and bulk deletions
 
-[Three tests were intermittent](intermittent-tests-0.5.0.md). In virtual time, DeleteObjects [failed most of its keys beside a DeleteBucket](bug-bulk-deletions-exceed-memory.md#the-shared-wait-made-a-closing-bucket-sequential),
+[Four tests were intermittent](intermittent-tests-0.5.0.md). In virtual time, DeleteObjects [failed most of its keys beside a DeleteBucket](bug-bulk-deletions-exceed-memory.md#the-shared-wait-made-a-closing-bucket-sequential),
 and kept every hidden version while versioning was being enabled. The completion of an upload with recent parts was only reviewed: it ignores damage that control has recorded in the last 2 s and that the map does not show.
 
 ## Operating without a site

@@ -11,6 +11,7 @@ A test of several seconds therefore ran only one to five times. For the costly t
 | --- | --- | --- | --- |
 | `TestOverloadOfTheLeadersLinkEnds` | Under the race detector | Three loads shared a counter of names. | The counter is atomic. |
 | `TestUnitsOfAnAbortedStripeLeaveTheSendQueues` | 4 of 220 | A socket keeps the first unit that reaches it. Stripes of different sizes closed at one time, and one of four records could be first. | One record precedes the others, and the limit is half of the former. It passed 400 times, and fails without the withdrawal. |
+| `TestRepeatedRecoveryWarnsOfNoGapAfterARefusal` | 3 of 26, and in CI | Full drives were to keep a deletion out of the log, but an open extent has preallocated space. If the log was written in that second, the recovery rightly refused nothing, and the key stayed deleted. | Writes of recovery extents fail instead, for two intervals of the log. It passed 52 times. |
 | `TestOverloadOfTheLinksWaitsInTheGateway` | 1 of 109 | It subtracted the refusals from 1,500 uploads, but offered 1,501. | It counts all of them. The limit stays. |
 
 The last test has little margin: it admits 121, rarely 120, and requires 120. Its capacity of 15 uploads per second ignores the padding of the units, with which the links carry 13.6.
@@ -29,4 +30,4 @@ The tests of recovery extents date a spare from the change of `erasure_period` o
 ## CPU time
 
 Encryption was suspected of making the simulation slow. Three seeds of `TestSchedules` took 256 s of CPU time at `975ff35a` and 308 s with it, in one run each and with schedules that are not identical.
-The profiles have the same shape: Pebble's compactions are a fifth, and no cipher is among the 22 costliest functions. Nothing was changed.
+The profiles have the same shape: Pebble's compactions are a fifth, and no cipher is among the 22 costliest functions. Four tests of `test/correctness` and three of `test/objects` took 28.4 s before and 30.4 s after. Nothing was changed.

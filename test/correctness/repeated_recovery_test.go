@@ -117,14 +117,16 @@ func TestRepeatedRecoveryWarnsOfNoGapAfterARefusal(t *testing.T) {
 		writeTime := time.Now()
 		keys := slices.Concat(f.putObjects(0, "a", 1), f.putObjects(0, "z", 1))
 		time.Sleep(maxLostWrites)
-		f.setDrivesFull(true)
+		f.failRecoveryExtentWrites() // It keeps the deletion out of the log.
 		deleted := f.deleteKeys(keys[:1])
-		time.Sleep(time.Second)
+		time.Sleep(2 * backup.LogInterval) // Every run then attempts to log it.
 		voters := f.listReplicaHolders(node.IndexStoreDirectory)
 		f.Kill(voters[0])
 		f.WipeIndexDisks(voters[1:]...)
 		f.Start(voters...)
-		f.setDrivesFull(false)
+		for _, filesystem := range f.listDrives() {
+			filesystem.InjectErrors(nil)
+		}
 		if first, err := f.recoverMetadata(); !errors.Is(err, recovery.ErrSingleSurvivor) || first.Index == nil || first.Index.GroupCount != 1 {
 			t.Fatalf("the first run restored %+v with error %v, expected one range and ErrSingleSurvivor", first.Index, err)
 		}
