@@ -100,6 +100,7 @@ func (t *tracker) dropBatchesLocked(g *group, count int) {
 	}
 	g.bufferStart = g.pending[count-1].Position
 	g.pending = slices.Clone(g.pending[count:])
+	t.markDirtyLocked(g)
 }
 
 func (t *tracker) dropArchivedBatchesLocked(g *group) {
@@ -190,13 +191,23 @@ func (t *tracker) applyNoteLocked(g *group, note *backuppb.Coverage) {
 	}
 }
 
+// markDirtyLocked must accompany each change of a field of g that makeNoteLocked reads.
+func (t *tracker) markDirtyLocked(g *group) { t.dirtyGroupIDs[g.coverage.GroupId] = true }
+
 // takeWrites returns the changes of the stored buffer. The caller commits them atomically, and before the next call.
+// Each received snapshot calls it, so its cost must not grow with the number of unchanged groups.
 func (t *tracker) takeWrites() replication.ObserverRows {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	writes := t.writes
 	t.writes = replication.NewObserverRows()
-	for groupID, g := range t.groups {
+	dirtyGroupIDs := t.dirtyGroupIDs
+	t.dirtyGroupIDs = map[uint64]bool{}
+	for groupID := range dirtyGroupIDs {
+		g := t.groups[groupID]
+		if g == nil {
+			continue
+		}
 		if note := t.makeNoteLocked(g); !note.EqualVT(g.storedNote) {
 			g.storedNote = note
 			writes.Notes[groupID] = encodeMessage(note)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,5 +94,44 @@ func TestRestoredReplicaLogsEntriesAtPositionsThatTheLogAlreadyHas(t *testing.T)
 	restored.addBatch(descriptor, 2, makeBatch([]byte("other"), 0))
 	if set, _ := restored.writeAsLeader(2, descriptor); len(set.Batches) != 1 || set.Links[0].Previous.GetIndex() != 1 {
 		t.Errorf("the change set is {%v}, expected the batch in a link after entry 1", set)
+	}
+}
+
+func TestImportOfASnapshotDoesNotCopyTheNotesOfOtherGroups(t *testing.T) {
+	const groupCount, maxAllocationCount = 1000, 100
+	tracker := newTracker(1<<20, time.Now)
+	for groupID := range uint64(groupCount) {
+		tracker.ObserveCreation(makeDescriptor(groupID+1, 1, "", ""), 1)
+	}
+	allocationCount := testing.AllocsPerRun(10, func() {
+		if err := tracker.importState(makeDescriptor(1, 1, "", ""), 2, nil); err != nil {
+			t.Fatal(err)
+		}
+		tracker.takeWrites()
+	})
+	if allocationCount > maxAllocationCount {
+		t.Errorf("an import among %d groups made %.0f allocations, expected at most %d", groupCount, allocationCount, maxAllocationCount)
+	}
+}
+
+func TestEachChangeOfANoteIsWritten(t *testing.T) {
+	first, split := makeDescriptor(1, 1, "", ""), makeDescriptor(1, 2, "", "g")
+	tracker := newTracker(1<<20, time.Now)
+	for _, step := range []struct {
+		name    string
+		groupID uint64
+		change  func()
+	}{
+		{"creation", 1, func() { tracker.ObserveCreation(first, 1) }},
+		{"merge", 1, func() { tracker.mergeCoverage(&backuppb.Coverage{GroupId: 1, Complete: makePosition(first, 1)}) }},
+		{"split", 2, func() { tracker.ObserveSplit(1, makeDescriptor(2, 2, "g", "")) }},
+		{"new generation", 1, func() { tracker.addBatch(split, 3, makeBatch(make([]byte, 600<<10), 1)) }},
+		{"eviction", 1, func() { tracker.addBatch(split, 4, makeBatch(make([]byte, 600<<10), 2)) }},
+	} {
+		step.change()
+		expected := encodeMessage(tracker.makeNoteLocked(tracker.groups[step.groupID]))
+		if note := tracker.takeWrites().Notes[step.groupID]; !bytes.Equal(note, expected) {
+			t.Errorf("after step %q, the written note of group %d is %x, expected %x", step.name, step.groupID, note, expected)
+		}
 	}
 }

@@ -78,6 +78,8 @@ type trackerState struct {
 	exemptBatch *pendingBatch
 	// writes has what the store lacks, apart from the notes of the groups.
 	writes replication.ObserverRows
+	// dirtyGroupIDs has the groups whose notes may differ from their storedNote.
+	dirtyGroupIDs map[uint64]bool
 }
 
 func newTracker(maxBufferedBytes int, readClusterTime func() time.Time) *tracker {
@@ -85,7 +87,7 @@ func newTracker(maxBufferedBytes int, readClusterTime func() time.Time) *tracker
 }
 
 func newTrackerState(storeID uint64) trackerState {
-	return trackerState{storeID: storeID, groups: map[uint64]*group{}, writes: replication.NewObserverRows()}
+	return trackerState{storeID: storeID, groups: map[uint64]*group{}, writes: replication.NewObserverRows(), dirtyGroupIDs: map[uint64]bool{}}
 }
 
 func makePosition(descriptor *replication.Descriptor, index uint64) *backuppb.Position {
@@ -105,6 +107,7 @@ func (t *tracker) findGroupLocked(descriptor *replication.Descriptor, index uint
 		g.coverage = g.coverage.CloneVT()
 		g.coverage.Generation = descriptor.Generation
 		g.span = GetKeySpan(descriptor)
+		t.markDirtyLocked(g)
 	default:
 		g = t.resetGroupLocked(descriptor, index)
 	}
@@ -120,6 +123,7 @@ func (t *tracker) resetGroupLocked(descriptor *replication.Descriptor, index uin
 		bufferStart: makePosition(descriptor, index),
 	}
 	t.groups[descriptor.GroupId] = g
+	t.markDirtyLocked(g)
 	return g
 }
 
@@ -189,6 +193,7 @@ func (t *tracker) mergeLocked(g *group, other *backuppb.Coverage) {
 		}
 	}
 	g.coverage = merged
+	t.markDirtyLocked(g)
 	t.dropArchivedBatchesLocked(g)
 }
 
