@@ -10,6 +10,7 @@ import (
 	"log"
 	"time"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/harness"
 )
@@ -28,6 +29,7 @@ func Main() {
 	var options devcluster.Options
 	harness.AddFlags(&options, devcluster.DefaultNodesPerSite, 1)
 	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
+	flag.TextVar(&options.MemoryLimit, "memory-limit", config.Size(2<<30), "memory of each process")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
 	settleTimeout := flag.Duration("settle-timeout", 5*time.Minute, "longest wait for the checkpoints and snapshots that follow the splits")
