@@ -1,9 +1,11 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/fault"
@@ -79,8 +81,7 @@ func (c *Client) DeleteBucketIf(ctx context.Context, bucketID uint64, checkPreco
 
 // CancelBucketDeletion makes an undecided deletion of the bucket start again. It fails with ErrBucketDeleted.
 func (c *Client) CancelBucketDeletion(ctx context.Context, bucketID uint64) error {
-	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: indexkey.BucketSpan(bucketID).Start})
-	marker := result.GetDetails().GetMarker()
+	marker, err := c.readFirstMarker(ctx, bucketID)
 	isDeleted := marker.GetState() == indexpb.BucketMarker_DELETED
 	if marker.GetState() == indexpb.BucketMarker_CLOSING {
 		_, isDeleted, err = c.decideBucketDeletion(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: marker.Attempt})
@@ -151,22 +152,13 @@ func (c *Client) readBucketStates(ctx context.Context, span indexkey.Span, inclu
 
 // decideBucketDeletion proposes a decision for one attempt, and copies the one that wins to every range.
 func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, proposal *indexpb.BucketMarker) (released Released, isDeleted bool, err error) {
-	span := indexkey.BucketSpan(bucketID)
-	result, err := c.changeMarker(ctx, indexpb.Mutation_DECIDE_BUCKET_DELETION, span.Start, proposal)
+	decision, err := c.proposeDecision(ctx, bucketID, proposal)
 	if err != nil {
 		return nil, false, err
 	}
-	decision := result.Details.GetMarker()
-	if decision.GetState() == indexpb.BucketMarker_CLOSING {
-		// A later attempt began, so this one ended with OPEN.
-		decision = &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: proposal.Attempt}
-	}
 	c.config.FaultHook.Reach(PointBucketBeforeFinish)
-	arguments := &indexpb.Arguments{Marker: decision, UploadRowLimit: maxDroppedUploadRows}
-	buildFinish := func(key []byte) *operation {
-		return newCommandOperation(indexpb.Mutation_FINISH_BUCKET_DELETION, key, arguments)
-	}
-	err = c.visitRanges(ctx, span, buildFinish, func(op *operation) *operation {
+	buildFinish := func(key []byte) *operation { return buildFinishOperation(key, decision) }
+	err = c.visitRanges(ctx, indexkey.BucketSpan(bucketID), buildFinish, func(op *operation) *operation {
 		released = append(released, op.result.Released...)
 		if op.result.Details.GetHasUploads() {
 			return buildFinish(op.key)
@@ -176,18 +168,58 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 	return released, decision.GetState() == indexpb.BucketMarker_DELETED, err
 }
 
+// proposeDecision returns the decision that has won in the bucket's first range.
+func (c *Client) proposeDecision(ctx context.Context, bucketID uint64, proposal *indexpb.BucketMarker) (*indexpb.BucketMarker, error) {
+	result, err := c.changeMarker(ctx, indexpb.Mutation_DECIDE_BUCKET_DELETION, indexkey.BucketSpan(bucketID).Start, proposal)
+	decision := result.GetDetails().GetMarker()
+	if decision.GetState() == indexpb.BucketMarker_CLOSING {
+		// A later attempt began, so this one ended with OPEN.
+		decision = &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: proposal.Attempt}
+	}
+	return decision, err
+}
+
+func buildFinishOperation(key []byte, decision *indexpb.BucketMarker) *operation {
+	return newCommandOperation(indexpb.Mutation_FINISH_BUCKET_DELETION, key, &indexpb.Arguments{Marker: decision, UploadRowLimit: maxDroppedUploadRows})
+}
+
 func (c *Client) changeMarker(ctx context.Context, step indexpb.Mutation_Kind, key []byte, marker *indexpb.BucketMarker) (*indexpb.Result, error) {
 	return c.executeCommand(ctx, &indexpb.Mutation{Kind: step, Key: key, Arguments: &indexpb.Arguments{Marker: marker}})
 }
 
-// waitForBucket delays a mutation that found the closing marker for the waitCount-th time.
-func (c *Client) waitForBucket(ctx context.Context, bucketID uint64, closing *indexpb.BucketMarker, waitCount int) error {
-	if waitCount%maxClosingPolls != 0 {
+// readFirstMarker returns the marker of the bucket's first range, which is the record of the two-phase commit.
+func (c *Client) readFirstMarker(ctx context.Context, bucketID uint64) (*indexpb.BucketMarker, error) {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: indexkey.BucketSpan(bucketID).Start})
+	return result.GetDetails().GetMarker(), err
+}
+
+// waitForBucket delays mutations of one bucket that found a closing marker for the waitCount-th time. If the attempt has ended
+// or is overdue, it copies the decision, but only to their ranges: a pass over all ranges for each waiting mutation
+// would overload the stores.
+func (c *Client) waitForBucket(ctx context.Context, delayed []*operation, waitCount int) error {
+	bucketID, closing := indexkey.BucketID(delayed[0].key), delayed[0].result.Details.GetMarker()
+	hasEnded := false
+	if waitCount == 1 {
+		marker, err := c.readFirstMarker(ctx, bucketID)
+		hasEnded = err == nil && !marker.EqualVT(closing)
+	}
+	if !hasEnded && waitCount%maxClosingPolls != 0 {
 		if !timing.Sleep(ctx, closingPollInterval) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 		return nil
 	}
-	_, _, err := c.decideBucketDeletion(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: closing.GetAttempt()})
-	return err
+	decision, err := c.proposeDecision(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: closing.GetAttempt()})
+	if err != nil {
+		return err
+	}
+	keys := make([][]byte, len(delayed))
+	for i, op := range delayed {
+		keys[i] = op.key
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return c.visitKeyOwners(ctx, keys, func(ctx context.Context, keys [][]byte) ([]byte, error) {
+		result, err := c.executeCommand(ctx, buildFinishOperation(keys[0], decision).mutation)
+		return result.GetDetails().GetNextKey(), err
+	})
 }

@@ -163,3 +163,31 @@ func TestDeleteBucketDropsMoreUploadsThanOneStep(t *testing.T) {
 		f.expectReferences("z")
 	})
 }
+
+// I22: a mutation that ends an attempt needs only its own range and the first one, and only the first such mutation waits.
+func TestPutAfterADeleterCrashDoesNotVisitOtherRanges(t *testing.T) {
+	for point, expected := range map[fault.Point]error{index.PointBucketBeforeDecision: nil, index.PointBucketBeforeFinish: index.ErrBucketDeleted} {
+		t.Run(string(point), func(t *testing.T) {
+			runFixture(t, indextest.Options{CellCount: 2}, func(f *fixture) {
+				f.split("g", "p", "x")
+				f.moveToCell("x", 2)
+				unreachableNodeIDs := f.locate("x").NodeIds
+				ctx, crash := context.WithCancel(f.ctx)
+				hook := &oneShotHook{point: point}
+				hook.arm(crash)
+				deleter, _ := f.NewClient(hook.reach)
+				_, err := deleter.DeleteBucket(ctx, bucketID)
+				f.expectError(err, index.ErrOutcomeUnknown)
+				f.Crash(unreachableNodeIDs...)
+				timeout := 5 * time.Second
+				for _, name := range []string{"h", "q", "a"} {
+					ctx, cancel := context.WithTimeout(f.ctx, timeout)
+					_, err = f.client.Put(ctx, makeKey(name), epoch, makeObject(1), index.Conditions{})
+					cancel()
+					f.expectError(err, expected)
+					timeout = time.Second
+				}
+			})
+		})
+	}
+}

@@ -220,7 +220,7 @@ func (c *Client) executeMutations(ctx context.Context, operations ...*operation)
 			return
 		}
 		operations = delayed
-		if err = c.waitForBucket(ctx, indexkey.BucketID(delayed[0].key), delayed[0].result.Details.GetMarker(), waitCount); err == nil {
+		if err = c.waitForBucket(ctx, delayed, waitCount); err == nil {
 			err = c.execute(ctx, operations...)
 		}
 	}
