@@ -127,6 +127,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
 - [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
 - [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
+- [Each request during DeleteBucket visited every range](bug-requests-during-bucket-deletion-visit-every-range.md)
 - [The log reported unrecoverable records although no object was lost](bug-log-reported-unreferenced-stripes-as-unrecoverable.md)
 - [A long copy was stored, but reported InternalError](bug-long-copy-stored-with-error.md)
 - [The list of lost uploads omitted empty objects and lost completions](bug-lost-completions-are-not-listed.md)

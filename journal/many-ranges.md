@@ -54,15 +54,34 @@ Suspending all hand-offs while many groups are awake was rejected: reads of old 
 0.4.0 waits for round trips, and the new code for the four processors. At 10,000 ranges, work left by the splits still took 2.6 of them.
 In virtual time, 1,000 ranges take 0.29 s for a listing, 0.12 s for a configuration and 0.57 s for DeleteBucket.
 
-**56,000 ranges were not run.** In four cells a store has 2.8 times the ranges of the 5,000 above. If its CPU time is linear in them and is spent on
-one processor, a listing takes 1.1 s (2.0 s without routes), a configuration 3.6 s and DeleteBucket 9.8 s. `admin ranges` is one node's work, 2 to 6 s.
+## 56,000 ranges
+
+Four cells, 39 processes with 2 GiB each, sites 20 ms apart, on an idle machine with 32 cores. Two runs, in seconds.
+The estimate was made beforehand, from the CPU time of the busiest process at 5,000 ranges.
+
+| Operation | Estimate | Duration | CPU of the busiest process | CPU of all | Raft messages, millions | Elections |
+| --- | --- | --- | --- | --- | --- | --- |
+| Listing, no cached routes | 2.0 | 2.08, 2.04 | 2.2, 1.8 | 31, 32 | 1.3, 1.3 | 4, 0 |
+| Listing | 1.1 | 1.91, 1.44 | 1.3, 1.0 | 32, 22 | 1.8, 1.0 | 0, 0 |
+| ListMultipartUploads | 1.1 | 2.14, 1.66 | 1.6, 1.2 | 31, 26 | 1.3, 1.2 | 0, 0 |
+| `admin ranges` | 2 to 6 | 4.29, 4.01 | 3.2, 1.9 | 17, 13 | 0, 0 | 0, 0 |
+| PutBucketVersioning | 3.6 | 5.44, 4.66 | 5.1, 4.6 | 162, 136 | 7.4, 6.2 | 489, 274 |
+| PutBucketLifecycleConfiguration | 3.6 | 4.10, 2.90 | 4.0, 2.6 | 118, 79 | 6.8, 5.2 | 0, 0 |
+| DeleteBucket | 9.8 | 10.25, 10.15 | 10.2, 9.3 | 275, 262 | 17.3, 15.4 | 0, 768 |
+
+The commands keep 26 to 30 of the 32 cores busy. `admin ranges` misses its target of 2 s by a factor of two, and was not profiled.
+The listing without routes and DeleteBucket miss theirs by 2 to 4%.
+
+An earlier attempt to create 20,000 ranges, on the busy machine, was ended at about 17,000. A follower had fallen behind the splits,
+and each snapshot that it received made the change log copy the notes of all its groups (`ImportState`, `takeWrites`):
+2,009 allocations with 1,000 groups. The tracker now keeps a set of the changed groups. Writing only the imported note was rejected,
+because an import can evict the batches of other groups, whose notes must be written with the deletion of their records.
+The 56,000 ranges were then created in 27 s and 24 s. The old code was not run on the idle machine, so that is not the change's own gain.
 
 ## What stands in the way
 
 - Every range costs a Raft round: at least 16 messages per read, and 50 to 70 when the processors are saturated.
   Confirming all of a leader's quiescent groups with one message per peer would remove them.
 - DeleteBucket makes four passes, two of them commands.
-- Each snapshot that a store receives makes the change log copy the coverage of all its groups (`ImportState`, `takeWrites`).
-  A follower that fell behind the splits made the creation of 20,000 ranges crawl, and that run was ended at about 17,000.
 - The window belongs to one call, so concurrent scans add up in a store.
 - A listing with a delimiter still takes a round trip for each common prefix that spans several ranges.
