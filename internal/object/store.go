@@ -13,10 +13,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster"
@@ -79,6 +81,8 @@ type Store struct {
 	md5Queue     *md5batch.Queue
 	metrics      *uploadMetrics
 	uploadCount  atomic.Int64 // Of the uploads in storeAndCommit.
+
+	bucketDeletions singleflight.Group // By bucket ID.
 }
 
 // NewStore returns a Store, which has no background work.
@@ -150,9 +154,7 @@ func (s *Store) callIndex(ctx context.Context, bucketID uint64, call func(contex
 func (s *Store) scanIndex(ctx context.Context, bucketID uint64, call func(context.Context) error) error {
 	err := call(ctx)
 	if errors.Is(err, index.ErrBucketDeleted) {
-		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-		defer cancel()
-		if finishErr := s.finishBucketDeletion(ctx, bucketID); finishErr != nil {
+		if finishErr := s.waitForBucketDeletion(ctx, bucketID); finishErr != nil {
 			return fmt.Errorf("%w: finish deletion of bucket %d: %w", flow.ErrControlUnavailable, bucketID, finishErr)
 		}
 	}
@@ -168,17 +170,40 @@ func (s *Store) mutateIndex(ctx context.Context, bucketID uint64, mutate func(ct
 	})
 }
 
-// finishBucketDeletion frees the name of a bucket whose deleter crashed after the index made the
-// deletion final.
+// waitForBucketDeletion shares one call of finishBucketDeletion among concurrent requests. That call outlives them.
+func (s *Store) waitForBucketDeletion(ctx context.Context, bucketID uint64) error {
+	results := s.bucketDeletions.DoChan(strconv.FormatUint(bucketID, 10), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 6*stepTimeout)
+		defer cancel()
+		return nil, s.finishBucketDeletion(ctx, bucketID)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-time.After(stepTimeout):
+		return context.DeadlineExceeded
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// finishBucketDeletion frees the name of a bucket whose deletion is final in the index. That takes a pass over all of its
+// ranges, so it first waits for the deleter, which is making the same pass unless it has crashed.
 func (s *Store) finishBucketDeletion(ctx context.Context, bucketID uint64) error {
-	clusterMap, err := s.config.Source.RefreshMap(ctx)
-	if err != nil {
-		return err
+	const deleterTimeout, pollInterval = stepTimeout / 2, 100 * time.Millisecond
+	for startTime := time.Now(); ; {
+		clusterMap, err := s.config.Source.RefreshMap(ctx)
+		if err != nil {
+			return err
+		}
+		if bucket := clusterMap.Buckets[bucketID]; bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
+			return nil
+		}
+		if time.Since(startTime) >= deleterTimeout {
+			return s.DeleteBucket(ctx, bucketID)
+		}
+		time.Sleep(pollInterval)
 	}
-	if bucket := clusterMap.Buckets[bucketID]; bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
-		return nil
-	}
-	return s.DeleteBucket(ctx, bucketID)
 }
 
 func (s *Store) reportGarbage(released index.Released) {
