@@ -162,3 +162,18 @@ Each of these ran once, on real processes:
 
 No phone's request failed. On four busy cores, a fixed `GOMAXPROCS` raised the single PUT from 141 and 156 to 172 and 174 MB/s, and did not help the GET. Each waited for the link's scheduler for about 0.1 s in 3 s.
 The decryption of a download is the next suspect, and is unmeasured.
+## Calls that visit every range
+
+Twelve processes served PUTs, each followed by a listing, paginated listings of objects and uploads across 300 mostly empty ranges,
+changes of versioning followed by PUTs to random ranges, splits, and DeleteBucket of 60 ranges against two PUTs.
+A checker required every acknowledged key once and in order, the acknowledged versioning state, and no acknowledged PUT in a deleted bucket.
+It found no violation in one run of each schedule:
+
+| Schedule | Listings | Changes of versioning | DeleteBucket calls |
+| --- | --- | --- | --- |
+| Upgrade from 0.4.0, one site at a time | 441 | 127 | 71 |
+| Three kills and one pause of a site, 15 s each | 604 | 99 | 78 |
+
+Reading the code found that [each request during DeleteBucket visited every range](bug-requests-during-bucket-deletion-visit-every-range.md).
+Not tried on real processes: moves between cells, a slow drive during a scan, more than five concurrent listings, changes of Object Lock,
+the expiry of uploads and `EXPIRY_FAILING`.
