@@ -31,3 +31,6 @@ The tests of recovery extents date a spare from the change of `erasure_period` o
 
 Encryption was suspected of making the simulation slow. Three seeds of `TestSchedules` took 256 s of CPU time at `975ff35a` and 308 s with it, in one run each and with schedules that are not identical.
 The profiles have the same shape: Pebble's compactions are a fifth, and no cipher is among the 22 costliest functions. Four tests of `test/correctness` and three of `test/objects` took 28.4 s before and 30.4 s after. Nothing was changed.
+
+`TestUndeleteContinuesAcrossARecovery` failed 2 of 24 runs. `recover` refused, as it must, because one survivor of control had applied an entry that nothing confirmed. The test wipes five voters
+a second after the drives fill, which is about when control commits that they are full. Two other tests already followed the printed remedy in that case; this one now does too.

@@ -178,14 +178,7 @@ func TestRecoveryAddsTheEntriesOfASurvivingMinority(t *testing.T) {
 		time.Sleep(maxLostWrites)
 		f.Start(voters[:5]...)
 		f.setDrivesFull(false)
-		report, err := f.recoverMetadata()
-		// Control can commit an entry at the instant of the loss, which only one of its survivors then applies.
-		if errors.Is(err, recovery.ErrSingleSurvivor) && strings.HasPrefix(err.Error(), "recover control") {
-			client := f.NewRecoveryClient()
-			defer client.Close()
-			client.TrustsSingleSurvivor = true
-			report, err = client.Recover(t.Context())
-		}
+		report, err := f.recoverMetadataFromMinority()
 		requireNoError(t, err)
 		if report.Index.SurvivorCount == 0 {
 			t.Fatalf("the result is %+v, expected a survivor", report.Index)
@@ -194,6 +187,19 @@ func TestRecoveryAddsTheEntriesOfASurvivingMinority(t *testing.T) {
 		f.releaseAndConverge()
 		f.requireKeys(0, f.putObjects(gateway, "z", 3), absent)
 	})
+}
+
+// recoverMetadataFromMinority follows the remedy for a single survivor of control, which can commit an entry at the
+// instant of the loss that only one of its survivors then applies.
+func (f *fixture) recoverMetadataFromMinority() (recovery.Report, error) {
+	report, err := f.recoverMetadata()
+	if !errors.Is(err, recovery.ErrSingleSurvivor) || !strings.HasPrefix(err.Error(), "recover control") {
+		return report, err
+	}
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	client.TrustsSingleSurvivor = true
+	return client.Recover(f.t.Context())
 }
 
 func (f *fixture) setDrivesFull(isFull bool) {

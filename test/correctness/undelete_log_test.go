@@ -48,7 +48,7 @@ func TestUndeleteContinuesAcrossARecovery(t *testing.T) {
 		time.Sleep(maxLostWrites)
 		f.Start(voters[:5]...)
 		f.setDrivesFull(false)
-		report, err := f.recoverMetadata()
+		report, err := f.recoverMetadataFromMinority()
 		if err != nil || report.Index.SurvivorCount == 0 {
 			t.Fatalf("recovered %+v with error %v, expected a survivor", report.Index, err)
 		}
