@@ -177,3 +177,22 @@ It found no violation in one run of each schedule:
 Reading the code found that [each request during DeleteBucket visited every range](bug-requests-during-bucket-deletion-visit-every-range.md).
 Not tried on real processes: moves between cells, a slow drive during a scan, more than five concurrent listings, changes of Object Lock,
 the expiry of uploads and `EXPIRY_FAILING`.
+
+## Histories with follower commits and encryption
+
+No run had a violation of durability, linearizability, listing, final dates or Object Lock. All used real processes on four saturated cores, with 20 ms between sites, and ended by reading every key without a site and a drive.
+Power losses dropped the unsynced writes of one loop filesystem per node. The checker found all 41 planted violations.
+
+| Commit | Faults | Requests |
+| --- | --- | --- |
+| `d1c6f021` | 11 kinds, with two total power losses | 39,173 |
+| `d1c6f021` | 11 kinds on two cells, with 9 moved ranges, damaged stores and a power loss during a key rotation | 34,299 |
+| `d1c6f021` | Upgrade from 0.4.0, rollback, version 6, first master key | 58,946 |
+| `d1c6f021` | The same with a key created too early and kills of all nodes; then rotations, `recover` and `undelete` | 77,274 |
+| `df31bf78` | 13 kinds, overlapping | 57,854 |
+| `df31bf78` | Upgrade, rollback, version 6, and the key copied node by node | 93,520 |
+
+The new rule for dates reported 170 reads after `undelete`, which dates its copies anew as documented, so it now ends there. Multipart uploads that spanned the upgrade and the first key returned their exact bytes.
+
+One observation is unexplained. Directly after the restart of a site at a held version 5, `status` said once that the weakest object survives two drives but not a site, with only `REPAIR_PENDING`.
+Twelve restarts at version 6 did not repeat that. The guess is an open two-site extent with missing slots, which `computeGroupMargin` evaluates as 6+6. No site was destroyed in that state.
