@@ -34,3 +34,6 @@ The profiles have the same shape: Pebble's compactions are a fifth, and no ciphe
 
 `TestUndeleteContinuesAcrossARecovery` failed 2 of 24 runs. `recover` refused, as it must, because one survivor of control had applied an entry that nothing confirmed. The test wipes five voters
 a second after the drives fill, which is about when control commits that they are full. Two other tests already followed the printed remedy in that case; this one now does too.
+
+`TestRecoveryNeitherDropsNorTrustsTheEntriesOfASingleSurvivor/control` failed 1 of 8 runs. It expects a refusal for control, but relied on a periodic commit to give control an entry that the log lacks.
+It now changes a setting, and passed 100 of 100 runs. The other 139 tests of recovery, undelete and the log passed 8 runs each.

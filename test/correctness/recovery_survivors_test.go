@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/node"
@@ -78,6 +79,9 @@ func (f *fixture) recoverSingleSurvivor(voters []int, refusedStep string) {
 	time.Sleep(maxLostWrites)
 	f.failRecoveryExtentWrites() // It keeps the deletion out of the log.
 	deleted := f.deleteKeys(keys[:1])
+	// Control needs an entry that the log lacks too.
+	_, err := callAdmin(f, 0, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"scrub_period": "100h"}})
+	requireNoError(f.t, err)
 	time.Sleep(time.Second)
 	f.Kill(voters[0])
 	f.WipeIndexDisks(voters[1:]...)
@@ -91,7 +95,7 @@ func (f *fixture) recoverSingleSurvivor(voters []int, refusedStep string) {
 	client := f.NewRecoveryClient()
 	defer client.Close()
 	client.TrustsSingleSurvivor = true
-	_, err := client.Recover(f.t.Context())
+	_, err = client.Recover(f.t.Context())
 	requireNoError(f.t, err)
 	f.requireKeys(1, keys[1:], deleted)
 }
