@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 const legalHoldHeader = "X-Amz-Object-Lock-Legal-Hold"
@@ -116,6 +117,24 @@ func TestNoStepOfTheClusterTimeEndsARetention(t *testing.T) {
 		restartNodes(0)
 		f.resetTime()
 		requireLocks()
+	})
+}
+
+func TestShortStepOfTheClusterTimeEndsNoRetention(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "returned <nil>, expected"})
+	synctest.Test(t, func(t *testing.T) {
+		const retentionPeriod = 80 * time.Second
+		f, restartNodes := newFixtureWithRestarts(t)
+		f.enableObjectLock(1)
+		until := time.Now().Add(retentionPeriod)
+		versionPath := f.putVersion("key", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339Nano))
+		restartNodes(retentionPeriod + 10*time.Second)
+		time.Sleep(3 * time.Second)
+		if !time.Now().Before(until) {
+			t.Fatalf("the restart took longer than the retention period of %v", retentionPeriod)
+		}
+		f.requireDeletionResult(f.Node(0).Store, versionPath, object.ErrLocked)
 	})
 }
 
