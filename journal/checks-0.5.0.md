@@ -196,3 +196,16 @@ The new rule for dates reported 170 reads after `undelete`, which dates its copi
 
 One observation is unexplained. Directly after the restart of a site at a held version 5, `status` said once that the weakest object survives two drives but not a site, with only `REPAIR_PENDING`.
 Twelve restarts at version 6 did not repeat that. The guess is an open two-site extent with missing slots, which `computeGroupMargin` evaluates as 6+6. No site was destroyed in that state.
+
+## Starved machines, against 0.4.0
+
+`test/measure starved` with its defaults (900 PUT/s for 60 s), at 65b2f13b, alternated three times with 0.4.0 on an idle 32-core machine. No request failed.
+
+| | 65b2f13b | 0.4.0 |
+| --- | --- | --- |
+| PUTs in time, % (target 99.9) | 99.97; 99.98; **99.79** | 97.66; 97.51; 97.85 |
+| PUT p50 / p99, ms | 82 / 141; 80 / 141; 80 / 149 | 141 / 290; 141 / 315; 137 / 290 |
+| GET p99, ms (target 100) | 89; 84; 89 | 133; 123; 141 |
+| µs of CPU per PUT | 7,628; 7,361; 7,429 | 7,768; 6,014; 5,697 |
+
+The commit has 78 to 83% of the slow time. At this low rate, shorter stripes and more hedges nearly triple the shard syncs and double the shard reads.
