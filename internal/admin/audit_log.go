@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/url"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 )
@@ -27,6 +28,9 @@ func (s *Service) formatWithoutSecret(message any) string {
 		typed.ID = keys[typed.ID].GetId()
 		typed.Secret = ""
 		message = typed
+	case adminapi.Destination: // A refused URL may contain a password.
+		message = adminapi.Destination{Name: typed.Name, Owner: typed.Owner, WebhookURL: formatOrigin(typed.WebhookURL), S3URL: formatOrigin(typed.S3URL),
+			Replace: typed.Replace, ReplicatesVersionDeletions: typed.ReplicatesVersionDeletions, DeletionDelaySeconds: typed.DeletionDelaySeconds}
 	case adminapi.KeyRequest:
 		typed.ID = keys[typed.ID].GetId()
 		message = typed
@@ -36,4 +40,13 @@ func (s *Service) formatWithoutSecret(message any) string {
 	}
 	text, _ := json.Marshal(message) // every message of adminapi is encodable
 	return string(text)
+}
+
+// formatOrigin returns the scheme and the host of a URL, or "" if it has none.
+func formatOrigin(text string) string {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" {
+		return ""
+	}
+	return parsed.Scheme + "://" + parsed.Host
 }

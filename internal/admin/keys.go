@@ -44,7 +44,9 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 	}
 	var list adminapi.KeyList
 	for _, key := range m.AccessKeys {
-		list.Keys = append(list.Keys, describeKey(key))
+		if key.Destination == nil {
+			list.Keys = append(list.Keys, describeKey(key))
+		}
 	}
 	slices.SortFunc(list.Keys, func(a, b adminapi.AccessKey) int {
 		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
@@ -163,7 +165,7 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 }
 
 func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
-	if !m.IsKeyActive(id) { // The error omits id, which may be a misplaced secret.
+	if !m.IsKeyActive(id) || m.AccessKeys[id].Destination != nil { // The error omits id, which may be a misplaced secret.
 		return nil, fmt.Errorf("active access key with that ID: %w", errNotFound)
 	}
 	return m.AccessKeys[id].CloneVT(), nil

@@ -28,7 +28,7 @@ func (s *Service) listObjectFaults(ctx context.Context, key index.Key, findReaso
 	visit := func(fault adminapi.ObjectFault, locators []*clusterpb.Locator) {
 		for _, locator := range locators {
 			if fault.Reason = findReason(locator); fault.Reason != "" {
-				fault.Bucket = s.Control.Map().Buckets[key.BucketID].GetName()
+				fault.Bucket = s.Control.Map().GetBucketName(key.BucketID)
 				fault.Key = key.Name
 				fault.Extent = adminapi.FormatID(locator.ExtentId)
 				faults = append(faults, fault)

@@ -39,7 +39,7 @@ func DescribeBoundary(m *cluster.Map, key []byte) adminapi.Boundary {
 		return adminapi.Boundary{}
 	}
 	bucketID := indexkey.BucketID(key)
-	return adminapi.Boundary{BucketID: bucketID, Bucket: m.Buckets[bucketID].GetName(), Key: string(indexkey.Name(key))}
+	return adminapi.Boundary{BucketID: bucketID, Bucket: m.GetBucketName(bucketID), Key: string(indexkey.Name(key))}
 }
 
 func formatSpan(m *cluster.Map, span *Span) string {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -31,6 +32,9 @@ type rangeLimiter struct {
 // AdmitWrite returns a flow.Refusal if the range of key cannot take another mutation. A caller asks
 // before it writes the data that the mutation will refer to.
 func (c *Client) AdmitWrite(key Key) error {
+	if key.BucketID == cluster.SystemBucketID {
+		return nil
+	}
 	encoded := key.encode()
 	limiter := c.findLimiter(c.findRangeVersion(encoded))
 	if limiter == nil {

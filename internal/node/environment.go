@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
@@ -31,6 +32,8 @@ type Environment struct {
 	Listen func(address string) (net.Listener, error)
 	// Dial is nil for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// DialExternal connects to destinations. It is nil for the operating system's network.
+	DialExternal destination.DialFunc
 	// Credentials are nil only on a simulated network.
 	Credentials *pki.Credentials
 	// Versions, if not zero, replaces release.SupportedVersions. Tests set it to simulate another release.

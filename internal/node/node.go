@@ -29,6 +29,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	controlserver "github.com/tristore/tristore/internal/control/server"
+	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -43,6 +44,7 @@ import (
 	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
+	"github.com/tristore/tristore/internal/systembucket"
 	"github.com/tristore/tristore/internal/trace"
 	"github.com/tristore/tristore/internal/worker"
 )
@@ -53,8 +55,10 @@ type Node struct {
 	Control   *controlclient.Client
 	Index     *index.Client
 	Drives    *drive.Client
-	// Store is nil without the gateway role.
-	Store *object.Store
+	// These three are nil without the gateway role.
+	Store        *object.Store
+	SystemBucket systembucket.Bucket
+	Destinations *destination.Registry
 
 	cluster     *config.Cluster
 	self        *config.Node

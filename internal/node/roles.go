@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	controlserver "github.com/tristore/tristore/internal/control/server"
+	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent"
@@ -28,6 +29,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/scrub"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3"
+	"github.com/tristore/tristore/internal/systembucket"
 )
 
 // The subdirectories of a node's index directory.
@@ -181,6 +183,8 @@ func (n *Node) startGateway() error {
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
 		ReadConfirmedTime: n.Control.ReadConfirmedTime,
 	})
+	n.SystemBucket = systembucket.New(n.Store)
+	n.Destinations = &destination.Registry{Source: n.Control, Keys: keys}
 	n.startConfigurationRetries()
 	options := s3.Options{
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,

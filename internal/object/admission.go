@@ -1,9 +1,15 @@
 package object
 
-import "github.com/tristore/tristore/internal/flow"
+import (
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/flow"
+)
 
 // admitUpload returns a flow.Refusal if the index range of address or the write path is overloaded.
 func (s *Store) admitUpload(address Address, content Content) error {
+	if address.BucketID == cluster.SystemBucketID {
+		return nil
+	}
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
 		return err
 	}

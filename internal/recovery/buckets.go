@@ -34,7 +34,7 @@ func (c *Client) reconcileBuckets(ctx context.Context, report *Report) error {
 	isActive := func(bucketID uint64) bool {
 		return clusterMap.Buckets[bucketID] != nil && clusterMap.Buckets[bucketID].State != clusterpb.Bucket_DELETED
 	}
-	lostIDs := slices.DeleteFunc(indexedIDs, isActive)
+	lostIDs := slices.DeleteFunc(indexedIDs, func(bucketID uint64) bool { return isActive(bucketID) || bucketID == cluster.SystemBucketID })
 	for _, bucketID := range lostIDs {
 		if err := c.control.RestoreBucket(ctx, bucketID); err != nil {
 			return fmt.Errorf("restore bucket %d: %w", bucketID, err)

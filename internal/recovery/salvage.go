@@ -203,5 +203,5 @@ func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*Unin
 
 // formatBucket returns the name of a bucket, or its ID if clusterMap lacks it.
 func formatBucket(clusterMap *cluster.Map, bucketID uint64) string {
-	return cmp.Or(clusterMap.Buckets[bucketID].GetName(), fmt.Sprint(bucketID))
+	return cmp.Or(clusterMap.GetBucketName(bucketID), fmt.Sprint(bucketID))
 }

@@ -48,6 +48,12 @@ const ReclaimedSlots = Release050
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050
 
+// SystemBucket adds the objects of cluster.SystemBucketID, which an earlier release's recovery would take for a lost bucket.
+const SystemBucket = Release050
+
+// Destinations adds the access key rows that describe a destination.
+const Destinations = Release050
+
 // ReadCancellation adds the method drive.CancelRead.
 const ReadCancellation = Release050
 

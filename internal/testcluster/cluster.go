@@ -73,6 +73,8 @@ type Options struct {
 	ModifyConfig func(file *config.Cluster)
 	// ModifyEnvironment, if set, edits a node's environment before each start.
 	ModifyEnvironment func(nodeIndex int, environment *node.Environment)
+	// DialExternal connects the gateways to destinations. The default is the simulated network.
+	DialExternal func(ctx context.Context, network, address string) (net.Conn, error)
 	// Hook, if set, is called at the fault points of running nodes. It may call Crash. If it blocks,
 	// it must return when ctx ends, which happens when that node stops.
 	Hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -277,6 +279,12 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 		Listen:        func(address string) (net.Listener, error) { return c.Network.Listen(member.ID(), address) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
+		},
+		DialExternal: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if c.options.DialExternal == nil {
+				return c.Network.Dial(ctx, member.ID(), address)
+			}
+			return c.options.DialExternal(ctx, network, address)
 		},
 		RootKey: rootKey, LoadRootKey: c.makeRootKeyLoader(rootKey), IndexFS: indexFS, Now: time.Now,
 		LoadMasterKey:  func() (*encryption.MasterKey, error) { return c.masterKeys.loadKey(index) },

@@ -425,7 +425,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type ErasureReport_Kind int32
@@ -483,7 +483,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -2917,6 +2917,8 @@ type AccessKey struct {
 	// Empty: everything that owner owns. Otherwise a request must match one scope.
 	Scopes    []*Scope `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	CreatedMs int64    `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	// If present, the row is no key, and secret is that of the destination. It needs release.Destinations.
+	Destination *Destination `protobuf:"bytes,160,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The SHA-256 of the secret, with which any node authenticates an administrator. It is set if secret is empty.
 	SecretDigest  []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	WrappedSecret []byte `protobuf:"bytes,70,opt,name=wrapped_secret,json=wrappedSecret,proto3" json:"wrapped_secret,omitempty"` // It replaces secret once a master key is active, and needs release.Encryption.
@@ -3015,6 +3017,13 @@ func (x *AccessKey) GetCreatedMs() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetDestination() *Destination {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
 func (x *AccessKey) GetSecretDigest() []byte {
 	if x != nil {
 		return x.SecretDigest
@@ -3050,6 +3059,99 @@ func (x *AccessKey) GetAdminOnly() bool {
 	return false
 }
 
+// Destination is an endpoint outside the cluster. It has the fields of one kind.
+type Destination struct {
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	Name                       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WebhookUrl                 string                 `protobuf:"bytes,2,opt,name=webhook_url,json=webhookUrl,proto3" json:"webhook_url,omitempty"`
+	S3Url                      string                 `protobuf:"bytes,3,opt,name=s3_url,json=s3Url,proto3" json:"s3_url,omitempty"`
+	S3Region                   string                 `protobuf:"bytes,4,opt,name=s3_region,json=s3Region,proto3" json:"s3_region,omitempty"`
+	S3AccessKey                string                 `protobuf:"bytes,5,opt,name=s3_access_key,json=s3AccessKey,proto3" json:"s3_access_key,omitempty"`
+	DeletionDelayMs            int64                  `protobuf:"varint,6,opt,name=deletion_delay_ms,json=deletionDelayMs,proto3" json:"deletion_delay_ms,omitempty"` // The time between a deletion and its replication.
+	ReplicatesVersionDeletions bool                   `protobuf:"varint,7,opt,name=replicates_version_deletions,json=replicatesVersionDeletions,proto3" json:"replicates_version_deletions,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
+}
+
+func (x *Destination) Reset() {
+	*x = Destination{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Destination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Destination) ProtoMessage() {}
+
+func (x *Destination) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Destination.ProtoReflect.Descriptor instead.
+func (*Destination) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Destination) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Destination) GetWebhookUrl() string {
+	if x != nil {
+		return x.WebhookUrl
+	}
+	return ""
+}
+
+func (x *Destination) GetS3Url() string {
+	if x != nil {
+		return x.S3Url
+	}
+	return ""
+}
+
+func (x *Destination) GetS3Region() string {
+	if x != nil {
+		return x.S3Region
+	}
+	return ""
+}
+
+func (x *Destination) GetS3AccessKey() string {
+	if x != nil {
+		return x.S3AccessKey
+	}
+	return ""
+}
+
+func (x *Destination) GetDeletionDelayMs() int64 {
+	if x != nil {
+		return x.DeletionDelayMs
+	}
+	return 0
+}
+
+func (x *Destination) GetReplicatesVersionDeletions() bool {
+	if x != nil {
+		return x.ReplicatesVersionDeletions
+	}
+	return false
+}
+
 type Scope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
@@ -3067,7 +3169,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3181,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3194,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Scope) GetBucket() string {
@@ -3203,7 +3305,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3317,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3330,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -3452,7 +3554,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3566,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3579,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -3505,7 +3607,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3619,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3632,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -3558,7 +3660,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3672,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3685,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -3615,7 +3717,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3729,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3742,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3704,7 +3806,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3818,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3831,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3867,7 +3969,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +3981,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +3994,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3955,7 +4057,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4069,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4082,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -4016,7 +4118,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4130,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4143,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -4098,7 +4200,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4212,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4225,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -4152,7 +4254,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4266,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4279,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -4477,7 +4579,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +
-	"\x17_expires_delete_markers\"\xb4\x03\n" +
+	"\x17_expires_delete_markers\"\xf6\x03\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4487,14 +4589,24 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12/\n" +
 	"\x06scopes\x18\a \x03(\v2\x17.tristore.cluster.ScopeR\x06scopes\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12#\n" +
+	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12@\n" +
+	"\vdestination\x18\xa0\x01 \x01(\v2\x1d.tristore.cluster.DestinationR\vdestination\x12#\n" +
 	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\x12%\n" +
 	"\x0ewrapped_secret\x18F \x01(\fR\rwrappedSecret\x12&\n" +
 	"\x0fread_only_admin\x18\n" +
 	" \x01(\bR\rreadOnlyAdmin\x12+\n" +
 	"\x11bypass_governance\x18= \x01(\bR\x10bypassGovernance\x12\x1d\n" +
 	"\n" +
-	"admin_only\x18> \x01(\bR\tadminOnly\"\xdd\x01\n" +
+	"admin_only\x18> \x01(\bR\tadminOnly\"\x88\x02\n" +
+	"\vDestination\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vwebhook_url\x18\x02 \x01(\tR\n" +
+	"webhookUrl\x12\x15\n" +
+	"\x06s3_url\x18\x03 \x01(\tR\x05s3Url\x12\x1b\n" +
+	"\ts3_region\x18\x04 \x01(\tR\bs3Region\x12\"\n" +
+	"\rs3_access_key\x18\x05 \x01(\tR\vs3AccessKey\x12*\n" +
+	"\x11deletion_delay_ms\x18\x06 \x01(\x03R\x0fdeletionDelayMs\x12@\n" +
+	"\x1creplicates_version_deletions\x18\a \x01(\bR\x1areplicatesVersionDeletions\"\xdd\x01\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -4652,7 +4764,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -4687,18 +4799,19 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Tag)(nil),                     // 30: tristore.cluster.Tag
 	(*LifecycleRule)(nil),           // 31: tristore.cluster.LifecycleRule
 	(*AccessKey)(nil),               // 32: tristore.cluster.AccessKey
-	(*Scope)(nil),                   // 33: tristore.cluster.Scope
-	(*Extent)(nil),                  // 34: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 35: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 36: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 37: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 38: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 39: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 40: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 41: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 42: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 43: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 44: tristore.cluster.ClockStep
+	(*Destination)(nil),             // 33: tristore.cluster.Destination
+	(*Scope)(nil),                   // 34: tristore.cluster.Scope
+	(*Extent)(nil),                  // 35: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 36: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 37: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 38: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 39: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 40: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 41: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 42: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 43: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 44: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 45: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -4715,7 +4828,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	17, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	15, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	14, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	43, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	44, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	20, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	19, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -4731,22 +4844,23 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	29, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
 	0,  // 28: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
 	30, // 29: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	33, // 30: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	7,  // 31: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 32: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	37, // 33: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	36, // 34: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	35, // 35: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	39, // 36: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	7,  // 37: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 38: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	8,  // 39: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	44, // 40: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 30: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	33, // 31: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	7,  // 32: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 33: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	38, // 34: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	37, // 35: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	36, // 36: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	40, // 37: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 38: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 39: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 40: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	45, // 41: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4761,7 +4875,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

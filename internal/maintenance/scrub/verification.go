@@ -196,7 +196,7 @@ func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (re
 	}
 	logger := s.config.Logger.With("extent_id", row.Id)
 	for _, entry := range inspection.LostRecords {
-		bucketName := s.config.Source.Map().Buckets[entry.BucketID].GetName()
+		bucketName := s.config.Source.Map().GetBucketName(entry.BucketID)
 		logger.Error("record is undecodable, and may be unreferenced", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID,
 			"stripe_block", entry.Locator.StripeBlock)
 	}
