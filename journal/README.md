@@ -207,6 +207,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A removed replica never retired if its peers had new stores](bug-removed-replica-never-retires.md)
 - [A renamed site put new nodes into the wrong sites](bug-renamed-site.md)
 - [Reports stated unknown or stale values as facts](bug-reports-stated-unknown-values.md)
+- [Status stated a lower bound as a fact](bug-status-stated-a-lower-bound-as-fact.md)
 - [The repacker relocated records into an output with recorded damage](bug-repacker-ignored-recorded-damage.md)
 - [The progress of a repair moved only when an extent completed](bug-repair-progress-counts-whole-extents.md)
 - [Repeated headers took a gateway past memory_limit](bug-repeated-headers-exceed-memory.md)

@@ -196,6 +196,7 @@ The new rule for dates reported 170 reads after `undelete`, which dates its copi
 
 One observation is unexplained. Directly after the restart of a site at a held version 5, `status` said once that the weakest object survives two drives but not a site, with only `REPAIR_PENDING`.
 Twelve restarts at version 6 did not repeat that. The guess is an open two-site extent with missing slots, which `computeGroupMargin` evaluates as 6+6. No site was destroyed in that state.
+The guess was wrong: [bug-status-stated-a-lower-bound-as-fact.md](bug-status-stated-a-lower-bound-as-fact.md) has the cause.
 
 ## Starved machines, against 0.4.0
 

@@ -133,7 +133,8 @@ func describeMargins(redundancy adminapi.Redundancy) string {
 	case redundancy.MinimumMargin < 0:
 		return fmt.Sprintf("the weakest object is unreadable until %d of its drives return", -redundancy.MinimumMargin)
 	case redundancy.MinimumSiteMargin < 0:
-		return fmt.Sprintf("the weakest object survives %d more drive failures, but not the loss of a site", redundancy.MinimumMargin)
+		return fmt.Sprintf("the weakest object survives %d more drive failures, but may not survive the loss of a site while shards are offline, missing or unverified",
+			redundancy.MinimumMargin)
 	default:
 		return fmt.Sprintf("the weakest object survives %d more drive failures, or a site and %d", redundancy.MinimumMargin, redundancy.MinimumSiteMargin)
 	}

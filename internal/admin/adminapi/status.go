@@ -116,7 +116,8 @@ type Redundancy struct {
 	// MinimumMargin is the number of further drive losses that the weakest object survives. It is
 	// negative if an object is unreadable.
 	MinimumMargin int `json:"minimum_margin"`
-	// MinimumSiteMargin is MinimumMargin after the further loss of the worst site.
+	// MinimumSiteMargin is MinimumMargin after the further loss of the worst site. Both are lower bounds: a shard counts
+	// as missing until repair has verified it, if its node was down at the seal.
 	MinimumSiteMargin int `json:"minimum_site_margin"`
 	// Histogram counts the sealed extents by margin, in ascending order.
 	Histogram []MarginCount `json:"histogram"`

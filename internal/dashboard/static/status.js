@@ -24,7 +24,7 @@ function createMarginTile({ control, redundancy }) {
   const { minimum_margin: margin, minimum_site_margin: siteMargin } = redundancy;
   if (!control.reachable || redundancy.group_count === 0) return createTile("Weakest object survives", "unknown", "");
   if (margin < 0) return createTile("Weakest object", "unreadable", "too few shards are online", "critical");
-  const detail = siteMargin < 0 ? "but not the loss of a site" : `or a site and ${formatCount(siteMargin, "drive")}`;
+  const detail = siteMargin < 0 ? "but possibly not the loss of a site" : `or a site and ${formatCount(siteMargin, "drive")}`;
   return createTile("Weakest object survives", `${margin} drive ${margin === 1 ? "loss" : "losses"}`, detail, chooseMarginColor(margin, redundancy));
 }
 
