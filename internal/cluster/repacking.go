@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -48,4 +51,19 @@ func (m *Map) CountIngestGroups() (groupCount int) {
 		}
 	}
 	return groupCount
+}
+
+// repackDeadline is the time within which a backlog of packing or compaction is rewritten.
+const repackDeadline = 7 * 24 * time.Hour
+
+// ComputeRewriteDeadline returns the time within which the extents that are due for reason are rewritten.
+func ComputeRewriteDeadline(reason clusterpb.RepackReason, settings *clusterpb.Settings) time.Duration {
+	switch reason {
+	case clusterpb.RepackReason_REENCODE:
+		return Duration(cmp.Or(settings.RebuildDeadlineMs, DefaultRebuildDeadlineMs))
+	case clusterpb.RepackReason_ERASE:
+		return Duration(max(settings.ErasurePeriodMs-ComputeErasureCycleMs(settings)-computeErasureDelayMs(settings), settings.CollectionIntervalMs))
+	default:
+		return repackDeadline
+	}
 }

@@ -99,8 +99,10 @@ var (
 		"Raise scrub_bytes_per_second or scrub_period.")
 	erasureOverdue = defineKind("ERASURE_OVERDUE", warning, "deleted objects may have remained on drives for longer than erasure_period",
 		"Resolve the other findings first: rewrites need free space, and most need all sites. If 'tristore admin progress' shows a backlog, raise erasure_period.")
-	expiryFailing = defineKind("EXPIRY_FAILING", warning, "abandoned uploads do not expire, or lifecycle rules do not run",
-		"Resolve the findings about the index and control first. The jobs are repeated unaided; the nodes' logs have all their errors.")
+	jobFailing = defineKind("JOB_FAILING", warning, "background jobs keep failing",
+		"Resolve the other findings first. The jobs are repeated unaided; the nodes' logs have all their errors.")
+	workOverdue = defineKind("WORK_OVERDUE", warning, "extents have waited for a seal, repair, collection or a rewrite for longer than the settings allow",
+		"Resolve the other findings first; rewrites need free space. Then read the nodes' logs, and check the links between sites.")
 	rewritesWaiting = defineKind("REWRITES_WAITING", warning, "deleted objects stay in extents that have shards in the absent site, because a rewrite without it would lower their protection",
 		"Restore or replace the site. 'tristore admin erase status' lists the groups whose erasure is due.")
 	outageSpaceLow = defineKind("OUTAGE_SPACE_LOW", warning, "the live sites are full within a week at the write rate of the outage",

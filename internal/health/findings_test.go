@@ -29,9 +29,9 @@ func TestFindings(t *testing.T) {
 		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.SlowSites = []uint32{1} }, "SITE_SLOW", 4},
 		{func(m *model) {
 			m.Status.Nodes[14].LastHeartbeat.JobFailures = []string{"abort abandoned uploads: timeout"}
-		}, "EXPIRY_FAILING", 4},
+		}, "JOB_FAILING", 4},
 		{func(m *model) { m.addPendingConfiguration(time.Minute) }, "", 4},
-		{func(m *model) { m.addPendingConfiguration(time.Hour) }, "EXPIRY_FAILING", 4},
+		{func(m *model) { m.addPendingConfiguration(time.Hour) }, "JOB_FAILING", 4},
 		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
 		{func(m *model) { m.Status.WallTimeMs = m.Status.ClusterTimeMs + 59_000 }, "", 4},
 		{func(m *model) { m.Status.ClusterTimeMs, m.Status.WallTimeMs = 100_000, 39_000 }, "CLUSTER_TIME_DIFFERS", 4},

@@ -65,8 +65,10 @@ func (r *Runner) NewCounter(name, help string) prometheus.Counter {
 	return promauto.With(r.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tristore", Subsystem: "gc", Name: name, Help: help})
 }
 
-// Schedule runs job once per collection interval, but never before the cluster time is known.
+// Schedule runs job once per collection interval, but never before the cluster time is known. Health reports a job
+// that keeps failing.
 func (r *Runner) Schedule(task string, job func(context.Context) error) {
+	job = r.JobFailures.monitorFailures(task, minReportedFailureDuration, job)
 	RepeatEachInterval(r.workers, r.Source, func(ctx context.Context) {
 		if !r.Clock.IsTimeKnown() {
 			return

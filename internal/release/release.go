@@ -108,6 +108,9 @@ const SpanLookups = Release050
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 
+// OverdueWork adds the overdue work in control's status.
+const OverdueWork = Release050
+
 // SkippedShards adds the acknowledged prefixes of the slots that a writer has skipped.
 const SkippedShards = Release050
 

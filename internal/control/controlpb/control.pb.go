@@ -136,6 +136,58 @@ func (Result_Code) EnumDescriptor() ([]byte, []int) {
 	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
+type OverdueWork_Kind int32
+
+const (
+	OverdueWork_SEAL       OverdueWork_Kind = 0
+	OverdueWork_REPAIR     OverdueWork_Kind = 1
+	OverdueWork_COLLECTION OverdueWork_Kind = 2
+	OverdueWork_REWRITE    OverdueWork_Kind = 3
+)
+
+// Enum value maps for OverdueWork_Kind.
+var (
+	OverdueWork_Kind_name = map[int32]string{
+		0: "SEAL",
+		1: "REPAIR",
+		2: "COLLECTION",
+		3: "REWRITE",
+	}
+	OverdueWork_Kind_value = map[string]int32{
+		"SEAL":       0,
+		"REPAIR":     1,
+		"COLLECTION": 2,
+		"REWRITE":    3,
+	}
+)
+
+func (x OverdueWork_Kind) Enum() *OverdueWork_Kind {
+	p := new(OverdueWork_Kind)
+	*p = x
+	return p
+}
+
+func (x OverdueWork_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OverdueWork_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_control_controlpb_control_proto_enumTypes[2].Descriptor()
+}
+
+func (OverdueWork_Kind) Type() protoreflect.EnumType {
+	return &file_internal_control_controlpb_control_proto_enumTypes[2]
+}
+
+func (x OverdueWork_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OverdueWork_Kind.Descriptor instead.
+func (OverdueWork_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21, 0}
+}
+
 // Command is one entry of the control group's log, and the request that asks for it.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1269,7 +1321,7 @@ type HeartbeatRequest struct {
 	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // As in MapRequest.
 	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
 	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`           // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
-	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`             // The expiry jobs that keep failing, each with its last error. Empty before release 0.5.0.
+	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`             // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
 	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
@@ -1865,6 +1917,7 @@ type Status struct {
 	WallTimeMs           int64                  `protobuf:"varint,31,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                                                                         // What a reset would make the cluster time; zero if the wall clocks of no two sites agree.
 	PartialProgress      *PartialProgress       `protobuf:"bytes,30,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`                                                             // The sum of the live nodes.
 	OpenEpochs           map[uint32]*OpenEpochs `protobuf:"bytes,58,rep,name=open_epochs,json=openEpochs,proto3" json:"open_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By group. It needs release.DownEpochs.
+	OverdueWork          []*OverdueWork         `protobuf:"bytes,130,rep,name=overdue_work,json=overdueWork,proto3" json:"overdue_work,omitempty"`                                                                        // Sorted by kind. It needs release.OverdueWork.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1997,6 +2050,82 @@ func (x *Status) GetOpenEpochs() map[uint32]*OpenEpochs {
 	return nil
 }
 
+func (x *Status) GetOverdueWork() []*OverdueWork {
+	if x != nil {
+		return x.OverdueWork
+	}
+	return nil
+}
+
+// OverdueWork counts extents that have needed one kind of background work for longer than its bound.
+type OverdueWork struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Kind           OverdueWork_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.control.OverdueWork_Kind" json:"kind,omitempty"`
+	ExtentCount    uint64                 `protobuf:"varint,2,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"` // A lower bound.
+	OldestExtentId uint64                 `protobuf:"fixed64,3,opt,name=oldest_extent_id,json=oldestExtentId,proto3" json:"oldest_extent_id,omitempty"`
+	OldestAgeMs    int64                  `protobuf:"varint,4,opt,name=oldest_age_ms,json=oldestAgeMs,proto3" json:"oldest_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OverdueWork) Reset() {
+	*x = OverdueWork{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueWork) ProtoMessage() {}
+
+func (x *OverdueWork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueWork.ProtoReflect.Descriptor instead.
+func (*OverdueWork) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OverdueWork) GetKind() OverdueWork_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return OverdueWork_SEAL
+}
+
+func (x *OverdueWork) GetExtentCount() uint64 {
+	if x != nil {
+		return x.ExtentCount
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetOldestExtentId() uint64 {
+	if x != nil {
+		return x.OldestExtentId
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetOldestAgeMs() int64 {
+	if x != nil {
+		return x.OldestAgeMs
+	}
+	return 0
+}
+
 // OpenEpochs has the lowest epochs of a group's open extents, apart from spares and those with a provisional seal.
 type OpenEpochs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2008,7 +2137,7 @@ type OpenEpochs struct {
 
 func (x *OpenEpochs) Reset() {
 	*x = OpenEpochs{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2149,7 @@ func (x *OpenEpochs) String() string {
 func (*OpenEpochs) ProtoMessage() {}
 
 func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2162,7 @@ func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpochs.ProtoReflect.Descriptor instead.
 func (*OpenEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenEpochs) GetOldest() uint64 {
@@ -2061,7 +2190,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2202,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2215,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -2115,7 +2244,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2256,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2269,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2182,7 +2311,7 @@ type KeyReport struct {
 
 func (x *KeyReport) Reset() {
 	*x = KeyReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2323,7 @@ func (x *KeyReport) String() string {
 func (*KeyReport) ProtoMessage() {}
 
 func (x *KeyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2336,7 @@ func (x *KeyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReport.ProtoReflect.Descriptor instead.
 func (*KeyReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyReport) GetMasterKeyIds() []uint64 {
@@ -2406,7 +2535,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdc\x05\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x9f\x06\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -2427,10 +2556,23 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"wallTimeMs\x12L\n" +
 	"\x10partial_progress\x18\x1e \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12I\n" +
 	"\vopen_epochs\x18: \x03(\v2(.tristore.control.Status.OpenEpochsEntryR\n" +
-	"openEpochs\x1a[\n" +
+	"openEpochs\x12A\n" +
+	"\foverdue_work\x18\x82\x01 \x03(\v2\x1d.tristore.control.OverdueWorkR\voverdueWork\x1a[\n" +
 	"\x0fOpenEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tristore.control.OpenEpochsR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tristore.control.OpenEpochsR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\vOverdueWork\x126\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\".tristore.control.OverdueWork.KindR\x04kind\x12!\n" +
+	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12(\n" +
+	"\x10oldest_extent_id\x18\x03 \x01(\x06R\x0eoldestExtentId\x12\"\n" +
+	"\roldest_age_ms\x18\x04 \x01(\x03R\voldestAgeMs\"9\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04SEAL\x10\x00\x12\n" +
+	"\n" +
+	"\x06REPAIR\x10\x01\x12\x0e\n" +
+	"\n" +
+	"COLLECTION\x10\x02\x12\v\n" +
+	"\aREWRITE\x10\x03\"H\n" +
 	"\n" +
 	"OpenEpochs\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\x04R\x06oldest\x12\"\n" +
@@ -2465,79 +2607,83 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
-	(*Command)(nil),                 // 2: tristore.control.Command
-	(*Revocation)(nil),              // 3: tristore.control.Revocation
-	(*TimeRecord)(nil),              // 4: tristore.control.TimeRecord
-	(*ResetTimeRequest)(nil),        // 5: tristore.control.ResetTimeRequest
-	(*ResetTimeResponse)(nil),       // 6: tristore.control.ResetTimeResponse
-	(*Allocation)(nil),              // 7: tristore.control.Allocation
-	(*Renewal)(nil),                 // 8: tristore.control.Renewal
-	(*Hints)(nil),                   // 9: tristore.control.Hints
-	(*Damage)(nil),                  // 10: tristore.control.Damage
-	(*Result)(nil),                  // 11: tristore.control.Result
-	(*Counters)(nil),                // 12: tristore.control.Counters
-	(*NodeAddress)(nil),             // 13: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),      // 14: tristore.control.FindLeaderResponse
-	(*IndexSpace)(nil),              // 15: tristore.control.IndexSpace
-	(*HeartbeatRequest)(nil),        // 16: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 17: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 18: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 19: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 20: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 21: tristore.control.StatusRequest
-	(*Status)(nil),                  // 22: tristore.control.Status
-	(*OpenEpochs)(nil),              // 23: tristore.control.OpenEpochs
-	(*PartialProgress)(nil),         // 24: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 25: tristore.control.NodeStatus
-	(*KeyReport)(nil),               // 26: tristore.control.KeyReport
-	nil,                             // 27: tristore.control.Status.OpenEpochsEntry
-	(*clusterpb.MapUpdate)(nil),     // 28: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 29: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 30: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 31: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 32: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 33: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 34: tristore.cluster.GroupSummary
+	(OverdueWork_Kind)(0),           // 2: tristore.control.OverdueWork.Kind
+	(*Command)(nil),                 // 3: tristore.control.Command
+	(*Revocation)(nil),              // 4: tristore.control.Revocation
+	(*TimeRecord)(nil),              // 5: tristore.control.TimeRecord
+	(*ResetTimeRequest)(nil),        // 6: tristore.control.ResetTimeRequest
+	(*ResetTimeResponse)(nil),       // 7: tristore.control.ResetTimeResponse
+	(*Allocation)(nil),              // 8: tristore.control.Allocation
+	(*Renewal)(nil),                 // 9: tristore.control.Renewal
+	(*Hints)(nil),                   // 10: tristore.control.Hints
+	(*Damage)(nil),                  // 11: tristore.control.Damage
+	(*Result)(nil),                  // 12: tristore.control.Result
+	(*Counters)(nil),                // 13: tristore.control.Counters
+	(*NodeAddress)(nil),             // 14: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),      // 15: tristore.control.FindLeaderResponse
+	(*IndexSpace)(nil),              // 16: tristore.control.IndexSpace
+	(*HeartbeatRequest)(nil),        // 17: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),              // 18: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 19: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 20: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 21: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 22: tristore.control.StatusRequest
+	(*Status)(nil),                  // 23: tristore.control.Status
+	(*OverdueWork)(nil),             // 24: tristore.control.OverdueWork
+	(*OpenEpochs)(nil),              // 25: tristore.control.OpenEpochs
+	(*PartialProgress)(nil),         // 26: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 27: tristore.control.NodeStatus
+	(*KeyReport)(nil),               // 28: tristore.control.KeyReport
+	nil,                             // 29: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),     // 30: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 31: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 32: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 33: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 34: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 35: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 36: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	28, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
-	7,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	29, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	29, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	9,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	8,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	4,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
-	3,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
-	30, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	10, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	30, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	8,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
+	31, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	31, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	10, // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	9,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
+	5,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
+	4,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
+	32, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	11, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	29, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	13, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	31, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	32, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	31, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	14, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	33, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	34, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	33, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	24, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
-	15, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	26, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
-	13, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	29, // 21: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	34, // 22: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	25, // 23: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	24, // 24: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	27, // 25: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
-	16, // 26: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	23, // 27: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	26, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	16, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
+	28, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
+	14, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	31, // 21: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	36, // 22: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	27, // 23: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	26, // 24: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	29, // 25: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	24, // 26: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
+	2,  // 27: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
+	17, // 28: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	25, // 29: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2563,8 +2709,8 @@ func file_internal_control_controlpb_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   26,
+			NumEnums:      3,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,8 @@ type leader struct {
 	progress        progressWindow
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
+	// overdueWork is nil before the first scan.
+	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 
 	// largeChangeToken is full while a large change of a bucket is admitted; see admitBucketChange.
 	largeChangeToken chan struct{}
@@ -81,6 +83,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })
 		goroutines.Go(func() { l.runKeyRing(ctx) })
+		goroutines.Go(func() { l.runOverdueScans(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {

@@ -105,6 +105,9 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	status.MapVersion = observation.Map.Version
 	status.WallTimeMs = time.Duration(l.timeSource.readWallTimeNs(observation.Map)).Milliseconds()
 	status.Groups = slices.Collect(maps.Values(observation.Summaries))
+	if overdueWork := l.overdueWork.Load(); overdueWork != nil && observation.Map.Supports(release.OverdueWork) {
+		status.OverdueWork = *overdueWork
+	}
 	status.PartialProgress = observation.SumPartialProgress()
 	status.RepairRate, status.CopyRate, status.ScrubRate = l.progress.computeRates()
 	for nodeID, node := range observation.Nodes {
