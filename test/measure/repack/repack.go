@@ -31,6 +31,7 @@ type scenario struct {
 	putRatePerGateway, clientRate float64
 	writeDuration, window         time.Duration
 	hasMultipartUploads           bool
+	measuresRates                 bool
 
 	nodes       []devcluster.NodeDescription
 	objectSizes map[string]int64
@@ -47,10 +48,13 @@ func Main() {
 	flag.Float64Var(&s.clientRate, "client-rate", 0, "if positive, measure only the latency of the main workload at this many PUT/s, without and with repacking, at hard-disk speed")
 	flag.DurationVar(&s.window, "window", 20*time.Second, "duration of each period of that workload")
 	flag.BoolVar(&s.hasMultipartUploads, "multipart", true, "include that workload's objects of 15 to 50 MB; their random count in a period determines its GET p99")
+	flag.BoolVar(&s.measuresRates, "rates", false, "measure only the rate and the share of each node in packing and in compaction, at hard-disk speed under a light load")
+	extentSize := flag.String("extent-size", "1GiB", "the setting extent_max_bytes")
 	repackWidth := flag.Int("repack-width", 0, "the setting repack_group_width")
 	s.options.Settings = map[string]string{"extent_max_age": "10s", "epoch_interval": "1s", "collection_interval": "2s", "quarantine_period": "2s"}
 	harness.RunMain(&s.options, func(ctx context.Context) error {
 		s.options.Settings["repack_group_width"] = strconv.Itoa(*repackWidth)
+		s.options.Settings["extent_max_bytes"] = *extentSize
 		return harness.RunCluster(ctx, s.options, func(c *harness.Cluster) error {
 			s.Cluster = c
 			s.nodes = c.Describe().Nodes
@@ -63,6 +67,8 @@ func (s *scenario) runSteps(ctx context.Context) error {
 	steps := []func(context.Context) error{s.writeObjects, s.logSpace, s.measureReads, s.measureRepacking, s.logSpace, s.measureReads, s.stopSite, s.measureReads}
 	if s.clientRate > 0 {
 		steps = []func(context.Context) error{s.writeObjects, s.measureClients}
+	} else if s.measuresRates {
+		steps = []func(context.Context) error{s.writeObjects, s.measureRates}
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
