@@ -100,6 +100,10 @@ func printStatus(output io.Writer, report statusReport) {
 			formatBytes(site.ShardBytes), formatBytes(site.AvailableBytes))
 	}
 	sites.flush()
+	if len(report.Jobs) > 0 {
+		fmt.Fprintln(output)
+		printJobs(output, report.Jobs)
+	}
 	printFindings(output, report.Findings)
 }
 

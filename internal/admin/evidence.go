@@ -40,6 +40,7 @@ func (s *Service) takeSnapshot(ctx context.Context) *health.Snapshot {
 	calls.Go(func() {
 		evidence.ControlSurvey = s.surveyStores(ctx, true, (*clusterpb.Roles).GetControl)
 	})
+	calls.Go(func() { evidence.JobReports = s.collectJobReports(ctx) })
 	s.addControlStatus(ctx, &evidence)
 	calls.Wait()
 	return health.NewSnapshot(evidence)

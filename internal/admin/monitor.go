@@ -42,6 +42,9 @@ func (c *statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- liveVotersMetric
 	descriptions <- minimumMarginMetric
 	descriptions <- maintenanceMetric
+	for _, description := range jobMetrics {
+		descriptions <- description
+	}
 }
 
 func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -66,6 +69,7 @@ func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		exportGauge(maintenanceMetric, value, node.Name, node.AdminAddress)
 	}
+	exportJobMetrics(metrics, status.Jobs)
 	exportGauge(liveVotersMetric, status.Control.VotersUp, "control")
 	exportGauge(liveVotersMetric, status.Index.VotersUp, "index")
 	if status.Control.Reachable && status.Redundancy.GroupCount > 0 {

@@ -32,6 +32,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/usagemeter"
+	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/trace"
@@ -61,6 +62,8 @@ type Config struct {
 	Reader    *reader.Reader
 	// LocalDrives is nil on a node without the storage role.
 	LocalDrives *drive.Service
+	// Jobs is nil on a node without the gateway role.
+	Jobs *jobs.Runner
 	// Gatherer provides the node's S3 metrics.
 	Gatherer prometheus.Gatherer
 	// Recorder provides the node's S3 requests.
@@ -94,6 +97,7 @@ func NewService(config Config) *Service {
 	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
 	relayReportMethod.Handle(config.Transport, service.fetchReportDirectly)
 	reportUsageMethod.Handle(config.Transport, service.reportUsage)
+	reportJobsMethod.Handle(config.Transport, service.reportJobs)
 	pingMethod.Handle(config.Transport, service.handlePing)
 	return service
 }

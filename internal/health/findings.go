@@ -78,6 +78,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		s.addRecoveryFindings(&findings)
 	}
 	s.addRecoveryLagFindings(&findings)
+	s.addBucketJobFindings(&findings, status.Jobs)
 	// "critical" sorts before "warning".
 	slices.SortStableFunc(findings, func(a, b adminapi.Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
 	return findings

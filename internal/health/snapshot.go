@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/jobs/jobspb"
 )
 
 // Evidence is what control and the stores have reported.
@@ -30,6 +31,7 @@ type Evidence struct {
 	ControlErr    error
 	ControlSurvey Survey
 	IndexSurvey   Survey
+	JobReports    []*jobspb.JobReport
 	// Only the guards need PingResults.
 	PingResults
 }

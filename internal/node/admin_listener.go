@@ -51,7 +51,7 @@ func (n *Node) startAdmin() {
 		Reader:   n.startReader(reader.Config{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
 		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
 		IndexServer: n.IndexServer, ControlServer: n.ControlServer, IsStopping: n.isStopping.Load,
-		IndexBackup: n.indexBackup, ControlBackup: n.controlBackup,
+		IndexBackup: n.indexBackup, ControlBackup: n.controlBackup, Jobs: n.jobRunner,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.adminService.RunMonitor(ctx, n.registry) })

@@ -37,6 +37,7 @@ import (
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/repair"
@@ -76,6 +77,7 @@ type Node struct {
 	// The parts of the roles, each nil without its role.
 	driveService *drive.Service
 	s3Server     *s3.Server
+	jobRunner    *jobs.Runner
 	indexStore   *worker.Supervisor[openStore[*indexserver.Server]]
 	controlStore *worker.Supervisor[openStore[*controlserver.Server]]
 	writer       *writer.Writer

@@ -186,6 +186,7 @@ func (n *Node) startGateway() error {
 	n.SystemBucket = systembucket.New(n.Store)
 	n.Destinations = &destination.Registry{Source: n.Control, Keys: keys}
 	n.startConfigurationRetries()
+	n.startJobs()
 	options := s3.Options{
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,

@@ -48,7 +48,7 @@ const ReclaimedSlots = Release050
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050
 
-// SystemBucket adds the objects of cluster.SystemBucketID, which an earlier release's recovery would take for a lost bucket.
+// SystemBucket adds the objects of cluster.SystemBucketID, the jobs that store their state there, and the method admin.ReportJobs.
 const SystemBucket = Release050
 
 // Destinations adds the access key rows that describe a destination.

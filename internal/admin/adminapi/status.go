@@ -32,6 +32,7 @@ type Status struct {
 	Moves      Progress       `json:"moves"`
 	Scrub      ScrubStatus    `json:"scrub"`
 	Recovery   RecoveryStatus `json:"recovery"`
+	Jobs       []Job          `json:"jobs"`
 }
 
 // RecoveryStatus describes the copy of the index and of control on the data drives.

@@ -5,6 +5,7 @@ import { renderCapacity } from "./capacity.js";
 import { createElement, findElement, renderIfChanged } from "./dom.js";
 import { renderNodes, renderSites } from "./drives.js";
 import { renderHeatMap } from "./heat_map.js";
+import { renderJobs } from "./jobs.js";
 import { initializeObjectForm } from "./object.js";
 import { renderRangeLists } from "./ranges.js";
 import { fetchText, initializeSession, isSignedIn } from "./session.js";
@@ -78,6 +79,7 @@ function startPolling() {
   pollEndpoint("status", (status) => {
     renderStatus(status);
     renderSites(status);
+    renderJobs(status);
     renderCapacity(status, responses.buckets);
     renderSummary(status, responses.traffic);
   });

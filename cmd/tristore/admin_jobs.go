@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+)
+
+type jobList struct {
+	Jobs []adminapi.Job `json:"jobs"`
+}
+
+func newJobsCommand(flags *adminFlags) *cobra.Command {
+	return adminAction[jobList]{
+		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (jobList, error) {
+			status, err := adminapi.GetStatus.Call(ctx, client, adminapi.Empty{})
+			return jobList{status.Jobs}, err
+		},
+		print: func(output io.Writer, list jobList) {
+			printJobs(output, list.Jobs)
+			printJobErrors(output, list.Jobs)
+		},
+	}.attach(flags, &cobra.Command{Use: "jobs", Short: "Show the lag and the failures of feeds, notifications, replication and inventories"})
+}
+
+func printJobs(output io.Writer, jobs []adminapi.Job) {
+	rows := newTable(output, "BUCKET", "JOB", "STATE", "LAG", "FAILED KEYS", "COUNTS")
+	for _, job := range jobs {
+		lag := "-"
+		if job.LagSeconds != nil {
+			lag = formatSeconds(*job.LagSeconds)
+		}
+		var counts []string
+		for _, name := range slices.Sorted(maps.Keys(job.Counts)) {
+			counts = append(counts, fmt.Sprintf("%s=%d", name, job.Counts[name]))
+		}
+		rows.addRow(job.Bucket, formatJobName(job), describeJobState(job), lag, len(job.Failures), strings.Join(counts, " "))
+	}
+	rows.flush()
+}
+
+func formatJobName(job adminapi.Job) string { return strings.TrimSpace(job.Kind + " " + job.Name) }
+
+func describeJobState(job adminapi.Job) string {
+	switch {
+	case job.Error != "":
+		return "failing"
+	case job.UnreportedTasks > 0:
+		return "waiting for a gateway"
+	case job.Finished:
+		return "finished"
+	default:
+		return cmp.Or(job.Phase, "running")
+	}
+}
+
+func printJobErrors(output io.Writer, jobs []adminapi.Job) {
+	for _, job := range jobs {
+		if job.Error == "" && len(job.Failures) == 0 {
+			continue
+		}
+		fmt.Fprintf(output, "\n%s, %s:\n", job.Bucket, escapeText(formatJobName(job)))
+		if job.Error != "" {
+			fmt.Fprintf(output, "  %s\n", escapeText(job.Error))
+		}
+		for _, key := range slices.Sorted(maps.Keys(job.Failures)) {
+			fmt.Fprintf(output, "  key %q: %s\n", key, escapeText(job.Failures[key]))
+		}
+	}
+}
