@@ -383,6 +383,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Finding a key's range](range-directory.md)
 - [Splitting and spreading index ranges](range-splits.md)
 - [The cost of reads and of large objects](read-path.md)
+- [One large download](large-downloads.md)
 - [Overlapping a GET's index read with its shard read](read-prefetch.md)
 - [Readiness and the drain](readiness.md)
 - [Faults on real processes](real-process-faults.md)

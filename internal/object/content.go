@@ -24,8 +24,8 @@ const (
 	largeContentSize = 16 << 20
 	// maxSmallRecordSize bounds the stored form of smallRecordSize bytes.
 	maxSmallRecordSize = flow.MaxSmallReservation
-	// maxRecordsInFlight bounds the records that one request writes or reads at a time.
-	maxRecordsInFlight = 8
+	// maxRecordsInFlight bounds the records that one request writes, or at first reads, at a time. It holds an encrypted part of 8 MiB.
+	maxRecordsInFlight = 9
 	// From minBatchHashUploads concurrent uploads on, their last records are hashed together.
 	minBatchHashUploads = 12
 )

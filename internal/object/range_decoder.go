@@ -67,6 +67,47 @@ func ComputeStoredSize(stream *indexpb.ObjectPart) int64 {
 	return encryption.ComputeStoredSize(int64(stream.Size))
 }
 
+// forkChunks returns an independent decoder of the storedLength bytes that follow the next skippedBytes. It returns nil
+// unless those bytes are whole encrypted chunks of one stream, of which only the last may be partly outside the range.
+func (d *RangeDecoder) forkChunks(skippedBytes, storedLength int64) *RangeDecoder {
+	for _, candidate := range d.streamRanges {
+		if skippedBytes >= candidate.storedLength {
+			skippedBytes -= candidate.storedLength
+			continue
+		}
+		if forked, ok := candidate.selectChunks(skippedBytes, storedLength); ok {
+			return &RangeDecoder{openKey: d.openKey, hasCiphertext: true, streamRanges: []streamRange{forked}}
+		}
+		break
+	}
+	return nil
+}
+
+// skipChunks consumes storedLength bytes that a result of forkChunks has decoded.
+func (d *RangeDecoder) skipChunks(storedLength int64) {
+	current := &d.streamRanges[0]
+	d.decryptor = nil
+	if storedLength == current.storedLength {
+		d.streamRanges = d.streamRanges[1:]
+	} else {
+		*current, _ = current.selectChunks(storedLength, current.storedLength-storedLength)
+	}
+}
+
+// selectChunks returns the range of storedLength bytes after skippedBytes of the remaining ones, under the conditions of forkChunks.
+func (r streamRange) selectChunks(skippedBytes, storedLength int64) (selected streamRange, ok bool) {
+	rangeOffset, rangeLength := encryption.LocateChunks(int64(r.stream.Size), r.offset, r.length)
+	storedOffset := rangeOffset + rangeLength - r.storedLength + skippedBytes
+	offset, endOffset := storedOffset/encryption.StoredChunkSize*encryption.ChunkSize, r.offset+r.length
+	remainingBytes := r.storedLength - skippedBytes - storedLength
+	if remainingBytes > 0 {
+		endOffset = offset + storedLength/encryption.StoredChunkSize*encryption.ChunkSize
+	}
+	hasWholeChunks := storedOffset%encryption.StoredChunkSize == 0 && offset >= r.offset &&
+		(remainingBytes == 0 || remainingBytes > 0 && storedLength%encryption.StoredChunkSize == 0)
+	return streamRange{r.stream, offset, endOffset - offset, storedLength}, hasWholeChunks && len(r.stream.Envelope) > 0
+}
+
 // Decode takes the next stored bytes, and returns the authenticated plaintext that they complete, which may be empty.
 // The caller releases it.
 func (d *RangeDecoder) Decode(stored []byte) (*buffer.Buffer, error) {

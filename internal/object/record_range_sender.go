@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
@@ -14,6 +15,15 @@ import (
 
 // shortRecordRangeSize is what a large download reads at a time while the lookahead pool is exhausted.
 const shortRecordRangeSize = 256 << 10
+
+const (
+	// A client that has accepted largeContentSize bytes without a delay is fast. Its download reads up to
+	// maxFastReadCount record ranges ahead, within Store.fastWindowBytes.
+	maxFastReadCount = 64
+	// Up to maxParallelDownloads fast downloads decrypt on the goroutines of their reads, because one processor would limit
+	// their rate. More downloads use all processors anyway, and each decrypts into a buffer that stays in the cache.
+	maxParallelDownloads = 2
+)
 
 // recordRangeSender reads record ranges, the later ones ahead of their use, and writes them to a client in order.
 //
@@ -30,22 +40,26 @@ type recordRangeSender struct {
 	promptBytes int
 	sentBytes   int64
 	discards    sync.WaitGroup
+	// isCountedFast means that Store.fastDownloadCount includes this download.
+	isCountedFast bool
 }
 
 // recordRangeRead is a read, with the memory that it occupies.
 type recordRangeRead struct {
 	unsent recordRange
 	memory *flow.Reservation
-	// done guards download and err.
-	done     sync.WaitGroup
-	download *reader.Download
-	err      error
+	// done guards the remaining fields. A read has either a download, or plaintext that was decrypted ahead.
+	done      sync.WaitGroup
+	download  *reader.Download
+	plaintext plaintextQueue
+	err       error
 }
 
 func (r *recordRangeRead) release() {
 	r.done.Wait()
 	r.download.Release()
 	r.download = nil
+	r.plaintext.release()
 	r.memory.Release()
 }
 
@@ -66,6 +80,7 @@ func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges
 	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
 	defer func() {
 		sender.transfer.Close()
+		sender.setFast(false)
 		cancel()
 		for _, read := range sender.reads {
 			read.release()
@@ -94,20 +109,51 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 		// The first read needs no goroutine, and runs after the others have started.
 		defer func() { read.download, read.err = s.store.fetchRecordRange(ctx, read.unsent, s.sentBytes == 0) }()
 	}
+	pendingBytes := 0
 	for _, read := range s.reads {
-		windowBytes -= read.unsent.length
+		pendingBytes += read.unsent.length
 	}
-	for len(s.unread) > 0 && len(s.reads) < maxRecordsInFlight && s.unread[0].length <= windowBytes {
+	s.setFast(s.promptBytes >= largeContentSize)
+	for len(s.unread) > 0 && pendingBytes+s.unread[0].length <= windowBytes {
 		next := s.unread[0]
+		if len(s.reads) >= maxRecordsInFlight && !s.hasFastWindowFor(pendingBytes+next.length) {
+			break
+		}
 		memory := s.store.downloadMemory.TryReserveLookahead(next.length)
 		if memory == nil {
 			break
 		}
-		windowBytes -= next.length
+		var decoder *RangeDecoder
+		if s.isCountedFast && s.store.fastDownloadCount.Load() <= maxParallelDownloads && next.offset%encryption.StoredChunkSize == 0 {
+			decoder = s.decoder.forkChunks(int64(pendingBytes), int64(next.length))
+		}
+		pendingBytes += next.length
 		read := s.addRead(next.length, memory)
-		read.done.Go(func() { read.download, read.err = s.store.fetchRecordRange(ctx, next, false) })
+		read.done.Go(func() {
+			read.download, read.err = s.store.fetchRecordRange(ctx, next, false)
+			if read.err == nil && decoder != nil {
+				read.plaintext, read.err = decryptDownload(ctx, read.download, next.length, decoder)
+				read.download.Release()
+				read.download = nil
+			}
+		})
 	}
 	return nil
+}
+
+func (s *recordRangeSender) setFast(isFast bool) {
+	if isFast && !s.isCountedFast {
+		s.store.fastDownloadCount.Add(1)
+	} else if !isFast && s.isCountedFast {
+		s.store.fastDownloadCount.Add(-1)
+	}
+	s.isCountedFast = isFast
+}
+
+// hasFastWindowFor reports whether the download may have pendingBytes in more than maxRecordsInFlight reads.
+func (s *recordRangeSender) hasFastWindowFor(pendingBytes int) bool {
+	return s.isCountedFast && len(s.reads) < maxFastReadCount &&
+		int64(pendingBytes) <= min(int64(s.promptBytes), s.store.fastWindowBytes/s.store.fastDownloadCount.Load())
 }
 
 // reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short record range.
@@ -173,7 +219,7 @@ func (s *recordRangeSender) sendBuffer(ctx context.Context, w io.Writer, read *r
 			size = largeSize
 		}
 	}
-	plaintext, storedCount, err := s.decodeNext(ctx, read.download, size)
+	plaintext, storedCount, err := s.decodeNext(ctx, read, size)
 	if err != nil {
 		return err
 	}
@@ -192,19 +238,29 @@ func (s *recordRangeSender) sendBuffer(ctx context.Context, w io.Writer, read *r
 	return err
 }
 
-// decodeNext consumes up to size stored bytes of download. The caller releases plaintext.
-func (s *recordRangeSender) decodeNext(ctx context.Context, download *reader.Download, size int) (plaintext *buffer.Buffer, storedCount int, err error) {
+// decodeNext consumes up to size stored bytes of read. The caller releases plaintext.
+func (s *recordRangeSender) decodeNext(ctx context.Context, read *recordRangeRead, size int) (plaintext *buffer.Buffer, storedCount int, err error) {
+	if read.download == nil {
+		plaintext, storedCount = read.plaintext.takeNext(size)
+		s.decoder.skipChunks(int64(storedCount))
+		return plaintext, storedCount, nil
+	}
+	return decodeDownload(ctx, read.download, size, s.decoder)
+}
+
+// decodeDownload consumes up to size stored bytes of download. The caller releases plaintext.
+func decodeDownload(ctx context.Context, download *reader.Download, size int, decoder *RangeDecoder) (plaintext *buffer.Buffer, storedCount int, err error) {
 	storage := buffer.Get(size)
 	defer storage.Release()
 	verified, err := download.CopyNext(ctx, storage.Bytes)
 	if err != nil {
 		return nil, 0, err
 	}
-	if !s.decoder.hasCiphertext {
+	if !decoder.hasCiphertext {
 		storage.Bytes = verified
 		return storage.Retain(), len(verified), nil
 	}
-	plaintext, err = s.decoder.Decode(verified)
+	plaintext, err = decoder.Decode(verified)
 	return plaintext, len(verified), err
 }
 
@@ -215,6 +271,7 @@ func (s *recordRangeSender) reclaimMemory() {
 		reservations = append(reservations, read.memory)
 	}
 	s.promptBytes = 0
+	s.setFast(false)
 	for !s.transfer.TryKeep(reservations[:len(s.reads)]...) {
 		last := s.reads[len(s.reads)-1]
 		s.reads = s.reads[:len(s.reads)-1]

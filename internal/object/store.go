@@ -81,6 +81,9 @@ type Store struct {
 	md5Queue     *md5batch.Queue
 	metrics      *uploadMetrics
 	uploadCount  atomic.Int64 // Of the uploads in storeAndCommit.
+	// The downloads of fast clients share fastWindowBytes of read-ahead.
+	fastDownloadCount atomic.Int64
+	fastWindowBytes   int64
 
 	bucketDeletions singleflight.Group // By bucket ID.
 }
@@ -100,6 +103,8 @@ func NewStore(config Config) *Store {
 		socketMemory:   flow.NewMemoryPool(quarter / 4),
 		md5Queue:       md5batch.NewQueue(),
 		metrics:        newUploadMetrics(config.Registerer),
+		// The rest of the lookahead pool remains for prefetches.
+		fastWindowBytes: min(quarter*3/4, maxFastReadCount*smallRecordSize),
 	}
 }
 
