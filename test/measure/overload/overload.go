@@ -21,6 +21,7 @@ type options struct {
 	devcluster.Options
 	resource      string
 	duration      time.Duration
+	recovery      time.Duration
 	loadFactor    float64
 	peakGoodput   float64
 	peakRate      float64
@@ -35,6 +36,7 @@ func Main() {
 	harness.AddFlags(&o.Options, devcluster.DefaultNodesPerSite+1, 1)
 	flag.StringVar(&o.resource, "resource", "", "resource to limit: cpu, link, drives, reads or range")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of the overload, in whole seconds")
+	flag.DurationVar(&o.recovery, "recovery", 0, "length of a load of a third of the peak after the overload, which must meet the latency objective from 10s on")
 	flag.Float64Var(&o.loadFactor, "load-factor", 2, "offered rate as a multiple of the peak")
 	flag.Float64Var(&o.peakRate, "peak-rate", 0, "peak rate in place of a measured one, to offer two versions the same load; goodput is then not checked")
 	flag.IntVar(&o.processor, "processor", 0, "the gateway's only processor, for -resource cpu")
@@ -44,6 +46,9 @@ func Main() {
 }
 
 func run(ctx context.Context, o options) error {
+	if o.recovery != 0 && o.recovery <= maxRecoveryTime {
+		return fmt.Errorf("-recovery is %v, expected 0 or more than %v", o.recovery, maxRecoveryTime)
+	}
 	o.MemoryLimit = memoryLimitBytes
 	switch o.resource {
 	case "cpu", "drives", "reads":

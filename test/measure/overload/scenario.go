@@ -30,6 +30,11 @@ const (
 	minGoodputShare = 0.9
 	minReadShare    = 0.99
 	maxLatency      = 5 * time.Second
+
+	// With -recovery, these replace the conditions above.
+	minBurstGoodputShare = 0.8
+	maxRecoveryTime      = 10 * time.Second
+	recoveryLoadFactor   = 1.0 / 3
 )
 
 type scenario struct {
@@ -45,14 +50,19 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	if s.peakRate == 0 {
-		peak, err := s.runStep(ctx, bench.Step{Concurrency: s.peakConcurrency, Duration: peakDuration})
+		peak, err := s.runSteps(ctx, bench.Step{Concurrency: s.peakConcurrency, Duration: peakDuration})
 		if err != nil {
 			return err
 		}
 		// The first seconds fill the queues.
 		s.peakRate, s.peakGoodput = s.measureGoodput(peak, 2, int(peakDuration.Seconds())-2)
 	}
-	measured, err := s.runStep(ctx, bench.Step{Rate: s.loadFactor * s.peakRate, Duration: s.duration})
+	steps := []bench.Step{{Rate: s.loadFactor * s.peakRate, Duration: s.duration}}
+	check := s.checkConditions
+	if s.recovery > 0 {
+		steps, check = append(steps, bench.Step{Rate: recoveryLoadFactor * s.peakRate, Duration: s.recovery}), s.checkRecovery
+	}
+	measured, err := s.runSteps(ctx, steps...)
 	if err != nil {
 		return err
 	}
@@ -60,7 +70,7 @@ func (s *scenario) run(ctx context.Context) error {
 		measured.WriteTimeline(os.Stdout)
 	}
 	harness.LogLatencies("after the onset", measured, min(5*time.Second, s.duration/2), s.duration)
-	return errors.Join(s.logDecisions(ctx), s.checkConditions(measured))
+	return errors.Join(s.logDecisions(ctx), check(measured))
 }
 
 // prepareLoad limits the resource and every node's memory, and sets s.load.
@@ -124,10 +134,10 @@ func (s *scenario) limitDrives(ctx context.Context) error {
 	return s.SetDiskSpeed(ctx, s.Describe().Nodes[:fullNodeCount], drivefs.Speed{BytesPerSecond: driveBytesPerSecond})
 }
 
-// runStep runs one step, prints its summary and checks its history.
-func (s *scenario) runStep(ctx context.Context, step bench.Step) (*result.Result, error) {
+// runSteps runs steps without a pause, prints their summary and checks their history.
+func (s *scenario) runSteps(ctx context.Context, steps ...bench.Step) (*result.Result, error) {
 	var recorded bytes.Buffer
-	s.load.Steps = []bench.Step{step}
+	s.load.Steps = steps
 	s.load.History = &recorded
 	measured, err := bench.Run(ctx, s.load)
 	if err != nil {
@@ -178,15 +188,32 @@ func (s *scenario) logDecisions(ctx context.Context) error {
 	return err
 }
 
+func (s *scenario) checkGoodput(measured *result.Result, minShare float64) error {
+	rate, goodput := s.measureGoodput(measured, 0, int(s.duration.Seconds()))
+	log.Printf("rate %.0f/s, peak %.0f/s; goodput %.4g/s, %.0f%% of the peak of %.4g/s", rate, s.peakRate, goodput, 100*goodput/s.peakGoodput, s.peakGoodput)
+	if goodput < minShare*min(s.loadFactor, 1)*s.peakGoodput {
+		return fmt.Errorf("goodput is below %.0f%% of the peak", 100*minShare)
+	}
+	return nil
+}
+
+func (s *scenario) checkRecovery(measured *result.Result) error {
+	harness.LogLatencies("after the overload", measured, s.duration, s.duration+maxRecoveryTime)
+	harness.LogLatencies("after the recovery", measured, s.duration+maxRecoveryTime, s.duration+s.recovery)
+	err := s.checkGoodput(measured, minBurstGoodputShare)
+	if !measured.SumSeconds(int((s.duration + maxRecoveryTime).Seconds()), int((s.recovery - maxRecoveryTime).Seconds())).MeetsObjective() {
+		err = errors.Join(err, fmt.Errorf("the objective is missed from %v after the overload", maxRecoveryTime))
+	}
+	return err
+}
+
 func (s *scenario) checkConditions(measured *result.Result) (err error) {
 	require := func(condition bool, format string, arguments ...any) {
 		if !condition {
 			err = errors.Join(err, fmt.Errorf(format, arguments...))
 		}
 	}
-	rate, goodput := s.measureGoodput(measured, 0, int(s.duration.Seconds()))
-	log.Printf("rate %.0f/s, peak %.0f/s; goodput %.4g/s, %.0f%% of the peak of %.4g/s", rate, s.peakRate, goodput, 100*goodput/s.peakGoodput, s.peakGoodput)
-	require(goodput >= minGoodputShare*min(s.loadFactor, 1)*s.peakGoodput, "goodput is below %.0f%% of the peak", 100*minGoodputShare)
+	err = s.checkGoodput(measured, minGoodputShare)
 	for _, class := range measured.Summarize().Steps[0].Classes {
 		require(class.ErrorCount == 0, "%s: %d errors other than SlowDown", class.Class, class.ErrorCount)
 		require(class.MaximumMilliseconds <= float64(maxLatency.Milliseconds()), "%s: latency of %.0f ms, expected at most %v", class.Class, class.MaximumMilliseconds, maxLatency)
