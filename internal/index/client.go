@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/fault"
@@ -36,7 +35,8 @@ import (
 type ClientConfig struct {
 	Transport *rpc.Transport
 	Source    cluster.Source
-	// WriterID is random. No other Client, in this or any other process, ever uses it.
+	// WriterID is random. No other Client, in this or any other process, ever uses it. A Transport has at most
+	// one Client with a WriterID, which receives the results that followers send to its node.
 	WriterID uint64
 	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
 	IsSiteSilent func(site int) bool
@@ -50,22 +50,21 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config                    ClientConfig
-	routes                    routeCache
-	routeLookup               routeLookup
-	unreachableSince          sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
-	monitors                  sync.Map // The *storeMonitor by node ID.
-	limiters                  sync.Map // The *rangeLimiter by rangeVersion.
-	localStores               localStores
-	hedges                    hedgePolicy
-	sequences                 sequenceWindow
-	retries                   *prometheus.CounterVec
-	fastestGet                atomic.Int64 // In nanoseconds; zero before the first Get.
-	fastestRemoteCommit       atomic.Int64 // The same for the commits of leaders in other sites.
-	followerResultsResumeTime atomic.Pointer[time.Time]
-	followerResults           prometheus.Counter
-	nodeCounts                atomic.Pointer[nodeCounts]
-	lastCongestion            atomic.Pointer[time.Time]
+	config              ClientConfig
+	routes              routeCache
+	routeLookup         routeLookup
+	unreachableSince    sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	monitors            sync.Map // The *storeMonitor by node ID.
+	limiters            sync.Map // The *rangeLimiter by rangeVersion.
+	localStores         localStores
+	hedges              hedgePolicy
+	sequences           sequenceWindow
+	metrics             clientMetrics
+	fastestGet          atomic.Int64 // In nanoseconds; zero before the first Get.
+	fastestRemoteCommit atomic.Int64 // The same for the commits of leaders in other sites.
+	subscriptions       subscriptionTable
+	nodeCounts          atomic.Pointer[nodeCounts]
+	lastCongestion      atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*flow.BatchQueue[*operation]
@@ -85,15 +84,13 @@ func (k Key) encode() []byte { return indexkey.Encode(k.BucketID, k.Name) }
 // NewClient returns a client that has no goroutine or timer while it is idle.
 func NewClient(config ClientConfig) *Client {
 	config.Flow = config.Flow.OrDefault()
-	c := &Client{config: config, queues: make(map[queueKey]*flow.BatchQueue[*operation])}
+	c := &Client{config: config, metrics: newClientMetrics(config.Registerer), queues: make(map[queueKey]*flow.BatchQueue[*operation])}
 	c.localStores.byNodeID = map[uint32]*storeHistory{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt, or HEDGED for a late read.",
-	}, []string{"status"})
-	c.followerResults = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "tristore_index_client_follower_results_total", Help: "Mutations whose result came from a follower in this site, before that of the leader.",
-	})
+	c.subscriptions.byNodeID = map[uint32]*followerSubscriptions{}
+	if config.WriterID != 0 {
+		indexpb.FollowerResultsMethod.HandleInline(config.Transport, c.handleFollowerResults)
+	}
 	return c
 }
 

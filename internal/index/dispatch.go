@@ -174,16 +174,15 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			c.recordCongestion()
 		}
 	}
-	monitor.addBatch(sent, func() {
-		c.callStore(destinationID, relayToID, operations, timeout, handleResponse)
-		c.awaitFollowerResults(monitor, sent)
-	})
+	c.subscribeToResults(nodeID, operations)
+	monitor.addBatch(sent, func() { c.callStore(destinationID, relayToID, operations, timeout, handleResponse) })
 }
 
 func (c *Client) callStore(destinationID, relayToID uint32, operations []*operation, timeout time.Duration, handleResponse func(*indexpb.Response, rpc.Payload, error)) {
 	if operations[0].mutation == nil {
 		request := c.buildReadBatch(operations)
 		request.RelayToNodeId = relayToID
+		c.metrics.leaderReads.Add(float64(len(operations)))
 		indexpb.ReadMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 		return
 	}
@@ -264,7 +263,7 @@ func (c *Client) endAttempt(op *operation, result *indexpb.Result, isExpired boo
 	if !op.endAttempt(result, isExpired) {
 		return false
 	}
-	c.retries.WithLabelValues(result.Status.String()).Inc()
+	c.metrics.retries.WithLabelValues(result.Status.String()).Inc()
 	if op.mutation != nil && result.Status != indexpb.Status_WRONG_OWNER {
 		op.mutation.Retry = true
 	}

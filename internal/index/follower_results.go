@@ -1,10 +1,11 @@
 package index
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
@@ -13,17 +14,9 @@ import (
 const (
 	// minFollowerResultLatency is the time that every commit at a leader in another site must have taken, for a follower's
 	// result to be worth its messages.
-	minFollowerResultLatency = 12 * time.Millisecond
-	// After a busy store has declined, the client asks no follower for about busyStorePause.
-	busyStorePause = 3 * time.Second
+	minFollowerResultLatency    = 12 * time.Millisecond
+	subscriptionRenewalInterval = indexpb.SubscriptionPeriod / 2
 )
-
-// areFollowerResultsUseful reports whether a follower answers enough earlier than the leader on leaderID, and the index can afford it.
-func (c *Client) areFollowerResultsUseful(leaderID uint32) bool {
-	resumeTime := c.followerResultsResumeTime.Load()
-	isPaused := c.isCongested() || resumeTime != nil && time.Now().Before(*resumeTime)
-	return c.fastestRemoteCommit.Load() >= int64(minFollowerResultLatency) && !isPaused && c.isInOtherSite(leaderID)
-}
 
 func (c *Client) isInOtherSite(nodeID uint32) bool {
 	nodes := c.config.Source.Map().Nodes
@@ -38,55 +31,103 @@ func (c *Client) recordCommit(nodeID uint32, latency time.Duration) {
 	}
 }
 
-// awaitFollowerResults asks a follower in this site for the results of the mutations that sent takes to a leader in another
-// site. The follower has them one round trip before the leader's response arrives. That response still ends the batch, and
-// decides every mutation for which the follower has no stored result. See journal/follower-commit.md.
-func (c *Client) awaitFollowerResults(monitor *storeMonitor, sent *batch) {
+// subscribeToResults makes a follower in this site send the results of the mutations that operations take to leaderID, if that is
+// in another site. The follower has them one round trip before the leader's response arrives. That response still ends the batch,
+// and decides every mutation for which the follower has sent no stored result. See journal/follower-commit.md.
+func (c *Client) subscribeToResults(leaderID uint32, operations []*operation) {
+	if operations[0].classify() != classMutation || !c.isInOtherSite(leaderID) {
+		return
+	}
+	c.metrics.remoteMutations.Add(float64(len(operations)))
 	clusterMap := c.config.Source.Map()
-	if sent.operations[0].classify() != classMutation || !clusterMap.Supports(release.FollowerCommits) || !c.areFollowerResultsUseful(monitor.nodeID) {
+	if !clusterMap.Supports(release.FollowerCommits) || c.fastestRemoteCommit.Load() < int64(minFollowerResultLatency) || c.isCongested() {
 		return
 	}
-	request := &indexpb.AwaitResultsRequest{WriterId: c.config.WriterID, FencedIncarnation: clusterMap.GetFencedIncarnation()}
-	var operationIndexes []int
-	for i, op := range sent.operations {
-		if !op.mutation.Kind.HasIdentity() || !op.needsDigest {
-			continue
-		}
-		operationIndexes = append(operationIndexes, i)
-		request.Sequences = append(request.Sequences, op.mutation.Sequence)
-		if rangeID := c.routes.find(op.key).GetRangeId(); !slices.Contains(request.RangeIds, rangeID) {
-			request.RangeIds = append(request.RangeIds, rangeID)
-		}
-	}
-	followerID := c.chooseReadReplica(sent.operations[0], 0, true)
-	if followerID == 0 || len(operationIndexes) == 0 {
+	followerID := c.chooseReadReplica(operations[0], 0, true)
+	if followerID == 0 {
 		return
 	}
-	timeout := min(minSilence+silenceLatencyFactor*time.Duration(c.fastestRemoteCommit.Load()), attemptTimeout)
-	indexpb.AwaitResultsMethod.CallAsync(c.config.Transport, followerID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
-		if response.GetIsBusy() {
-			c.followerResultsResumeTime.Store(new(time.Now().Add(flow.AddJitter(busyStorePause))))
-		} else if len(response.GetResults()) == len(operationIndexes) {
-			monitor.completeMutations(sent, operationIndexes, response.Results)
+	var rangeIDs []uint64
+	for _, op := range operations {
+		if rangeID := c.routes.find(op.key).GetRangeId(); !slices.Contains(rangeIDs, rangeID) {
+			rangeIDs = append(rangeIDs, rangeID)
 		}
-	})
+	}
+	if rangeIDs = c.subscriptions.recordWrites(followerID, rangeIDs); len(rangeIDs) > 0 {
+		request := &indexpb.ResultSubscription{WriterId: c.config.WriterID, RangeIds: rangeIDs, FencedIncarnation: clusterMap.GetFencedIncarnation()}
+		_ = indexpb.SubscribeToResultsMethod.Send(c.config.Transport, followerID, rpc.LaneMetadata, request, rpc.Payload{}) // The leader answers too.
+	}
 }
 
-// completeMutations ends each operation of pending at operationIndexes with its element of results, if that is
-// from the rows and the operation is still in the batch.
-func (m *storeMonitor) completeMutations(pending *batch, operationIndexes []int, results []*indexpb.Result) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if _, found := m.batches[pending]; !found {
-		return
+// subscriptionTable lets one message per subscriptionRenewalInterval renew all subscriptions at a follower.
+type subscriptionTable struct {
+	mutex    sync.Mutex
+	byNodeID map[uint32]*followerSubscriptions
+}
+
+type followerSubscriptions struct {
+	renewalTime time.Time
+	// isWrittenByRangeID has the subscribed ranges, and whether each has had a mutation since the last renewal.
+	isWrittenByRangeID map[uint64]bool
+}
+
+// recordWrites returns the ranges to which the client must now subscribe at followerID, so that writtenIDs are covered.
+func (t *subscriptionTable) recordWrites(followerID uint32, writtenIDs []uint64) (dueIDs []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, subscriptions := time.Now(), t.byNodeID[followerID]
+	if subscriptions == nil || now.Sub(subscriptions.renewalTime) > subscriptionRenewalInterval {
+		subscriptions = &followerSubscriptions{renewalTime: now.Add(subscriptionRenewalInterval), isWrittenByRangeID: map[uint64]bool{}}
+		t.byNodeID[followerID] = subscriptions
 	}
-	for j, i := range operationIndexes {
-		op, result := pending.operations[i], results[j]
-		if op != nil && result.Status.NeedsDigest() && result.Digest == m.client.computeDigest(op, result) {
-			pending.operations[i] = nil
-			pending.completed = append(pending.completed, op)
-			op.endAttempt(result, false)
+	if now.After(subscriptions.renewalTime) {
+		subscriptions.renewalTime = now.Add(subscriptionRenewalInterval)
+		maps.DeleteFunc(subscriptions.isWrittenByRangeID, func(_ uint64, isWritten bool) bool { return !isWritten })
+		for rangeID := range subscriptions.isWrittenByRangeID {
+			subscriptions.isWrittenByRangeID[rangeID] = false
+			dueIDs = append(dueIDs, rangeID)
 		}
 	}
-	m.client.followerResults.Add(float64(len(pending.completed)))
+	for _, rangeID := range writtenIDs {
+		if _, isSubscribed := subscriptions.isWrittenByRangeID[rangeID]; !isSubscribed {
+			dueIDs = append(dueIDs, rangeID)
+		}
+		subscriptions.isWrittenByRangeID[rangeID] = true
+	}
+	return dueIDs
+}
+
+func (c *Client) handleFollowerResults(message *indexpb.FollowerResults, call rpc.ServerCall[*rpc.Empty]) {
+	call.Payload.Release()
+	isFenced := message.FencedIncarnation < c.config.Source.Map().GetFencedIncarnation()
+	if message.WriterId != c.config.WriterID || isFenced || len(message.Results) != len(message.Sequences) {
+		return
+	}
+	if monitor, found := c.monitors.Load(message.LeaderNodeId); found {
+		monitor.(*storeMonitor).completeMutations(message)
+	}
+}
+
+// completeMutations ends each mutation that is still in a batch, and for which message has a result with the correct digest.
+func (m *storeMonitor) completeMutations(message *indexpb.FollowerResults) {
+	resultsBySequence := make(map[uint64]*indexpb.Result, len(message.Results))
+	for i, result := range message.Results {
+		resultsBySequence[message.Sequences[i]] = result
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for pending := range m.batches {
+		for i, op := range pending.operations {
+			if op == nil || op.mutation == nil || !op.mutation.Kind.HasIdentity() {
+				continue
+			}
+			result := resultsBySequence[op.mutation.Sequence]
+			if result != nil && result.Status.NeedsDigest() && result.Digest == m.client.computeDigest(op, result) {
+				pending.operations[i] = nil
+				pending.completed = append(pending.completed, op)
+				op.endAttempt(result, false)
+				m.client.metrics.followerResults.Inc()
+			}
+		}
+	}
 }

@@ -108,7 +108,7 @@ func (h *hedgedRead) handleTimeout() {
 // sendHedge sends op alone, because it may be late only for a write of another key in its batch.
 // It ignores a failure, since the ordinary attempts of op continue.
 func (c *Client) sendHedge(nodeID uint32, op *operation) {
-	c.retries.WithLabelValues("HEDGED").Inc()
+	c.metrics.retries.WithLabelValues("HEDGED").Inc()
 	if op.onPeek != nil {
 		c.sendPeeks(nodeID, peek{read: op.read, onObject: op.onPeek})
 	}

@@ -182,6 +182,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 	}
 	request := c.buildReadBatch(operations)
 	request.AllowsFollower = true
+	c.metrics.localReads.Add(float64(len(operations)))
 	timeout := min(minSilence+silenceLatencyFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
 	sendTime := time.Now()
 	c.sendPeeks(nodeID, takePeeks(operations...)...) // Both requests usually share a packet.

@@ -52,7 +52,9 @@ func (c *Client) ReadVersion(ctx context.Context, key Key, selector *indexpb.Ver
 	if err := convertStatus(result.Status); err != nil && len(result.Row) == 0 {
 		return VersionRead{}, err
 	}
-	recordMinimum(&c.fastestGet, time.Since(start))
+	latency := time.Since(start)
+	recordMinimum(&c.fastestGet, latency)
+	c.metrics.getSeconds.Observe(latency.Seconds())
 	object := new(indexpb.Object)
 	if err := indexpb.DecodeRow(result.Row, object); err != nil {
 		return VersionRead{}, err

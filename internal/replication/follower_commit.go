@@ -14,12 +14,12 @@ import (
 
 const (
 	// A subscription to acknowledgments lasts subscriptionTicks, and is renewed after subscriptionRenewalInterval.
-	subscriptionTicks           = 6
+	subscriptionTicks           = 24
 	subscriptionRenewalInterval = 2 * tickInterval
 )
 
-// ExpectCommands makes the local follower of groupID apply its next entries as early as possible, for a few tenths of a
-// second. Commands that were sent from its site to a leader in another one are then applied here after one round trip.
+// ExpectCommands makes the local follower of groupID apply its next entries as early as possible, for at least two
+// seconds. Commands that were sent from its site to a leader in another one are then applied here after one round trip.
 // It is cheap, does not block, and needs Config.AllowsFollowerCommits.
 func (h *Host) ExpectCommands(groupID uint64) {
 	r := h.replicaTable.find(groupID)

@@ -369,7 +369,7 @@ func (x Read_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Kind.Descriptor instead.
 func (Read_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type RangeLoad_KeyPattern int32
@@ -418,7 +418,7 @@ func (x RangeLoad_KeyPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeLoad_KeyPattern.Descriptor instead.
 func (RangeLoad_KeyPattern) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type SplitRecord_Reason int32
@@ -470,7 +470,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -1305,31 +1305,30 @@ func (x *WriterBatch) GetChecksums() []uint64 {
 	return nil
 }
 
-// AwaitResultsRequest asks a follower for the results of mutations that are on their way to a leader. Needs release.FollowerCommits.
-type AwaitResultsRequest struct {
+// ResultSubscription asks a follower for the FollowerResults of a writer's next commands. Both need release.FollowerCommits.
+type ResultSubscription struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	WriterId          uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	Sequences         []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	RangeIds          []uint64               `protobuf:"fixed64,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`                     // Those that the writer expects to own the keys.
+	RangeIds          []uint64               `protobuf:"fixed64,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // As in WriterBatch.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
-func (x *AwaitResultsRequest) Reset() {
-	*x = AwaitResultsRequest{}
+func (x *ResultSubscription) Reset() {
+	*x = ResultSubscription{}
 	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AwaitResultsRequest) String() string {
+func (x *ResultSubscription) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AwaitResultsRequest) ProtoMessage() {}
+func (*ResultSubscription) ProtoMessage() {}
 
-func (x *AwaitResultsRequest) ProtoReflect() protoreflect.Message {
+func (x *ResultSubscription) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1341,33 +1340,103 @@ func (x *AwaitResultsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AwaitResultsRequest.ProtoReflect.Descriptor instead.
-func (*AwaitResultsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ResultSubscription.ProtoReflect.Descriptor instead.
+func (*ResultSubscription) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *AwaitResultsRequest) GetWriterId() uint64 {
+func (x *ResultSubscription) GetWriterId() uint64 {
 	if x != nil {
 		return x.WriterId
 	}
 	return 0
 }
 
-func (x *AwaitResultsRequest) GetSequences() []uint64 {
-	if x != nil {
-		return x.Sequences
-	}
-	return nil
-}
-
-func (x *AwaitResultsRequest) GetRangeIds() []uint64 {
+func (x *ResultSubscription) GetRangeIds() []uint64 {
 	if x != nil {
 		return x.RangeIds
 	}
 	return nil
 }
 
-func (x *AwaitResultsRequest) GetFencedIncarnation() uint64 {
+func (x *ResultSubscription) GetFencedIncarnation() uint64 {
+	if x != nil {
+		return x.FencedIncarnation
+	}
+	return 0
+}
+
+// FollowerResults has the stored results of one command that a follower has applied.
+type FollowerResults struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	WriterId          uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	LeaderNodeId      uint32                 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	Sequences         []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Results           []*Result              `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`                                                // One per sequence.
+	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // That of the subscription.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FollowerResults) Reset() {
+	*x = FollowerResults{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerResults) ProtoMessage() {}
+
+func (x *FollowerResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerResults.ProtoReflect.Descriptor instead.
+func (*FollowerResults) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FollowerResults) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *FollowerResults) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *FollowerResults) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *FollowerResults) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *FollowerResults) GetFencedIncarnation() uint64 {
 	if x != nil {
 		return x.FencedIncarnation
 	}
@@ -1401,7 +1470,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1482,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1495,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetKind() Read_Kind {
@@ -1547,7 +1616,7 @@ type ReadBatch struct {
 
 func (x *ReadBatch) Reset() {
 	*x = ReadBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1628,7 @@ func (x *ReadBatch) String() string {
 func (*ReadBatch) ProtoMessage() {}
 
 func (x *ReadBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1641,7 @@ func (x *ReadBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatch.ProtoReflect.Descriptor instead.
 func (*ReadBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadBatch) GetReads() []*Read {
@@ -1626,7 +1695,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1707,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1720,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetStatus() Status {
@@ -1729,7 +1798,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1810,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1823,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Details) GetNextKey() []byte {
@@ -1889,7 +1958,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1970,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1983,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListedVersion) GetKey() string {
@@ -1956,7 +2025,7 @@ type ListedUpload struct {
 
 func (x *ListedUpload) Reset() {
 	*x = ListedUpload{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2037,7 @@ func (x *ListedUpload) String() string {
 func (*ListedUpload) ProtoMessage() {}
 
 func (x *ListedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2050,7 @@ func (x *ListedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedUpload.ProtoReflect.Descriptor instead.
 func (*ListedUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListedUpload) GetKey() string {
@@ -2015,7 +2084,7 @@ type KeyReferences struct {
 
 func (x *KeyReferences) Reset() {
 	*x = KeyReferences{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2096,7 @@ func (x *KeyReferences) String() string {
 func (*KeyReferences) ProtoMessage() {}
 
 func (x *KeyReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2109,7 @@ func (x *KeyReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReferences.ProtoReflect.Descriptor instead.
 func (*KeyReferences) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyReferences) GetBucketId() uint64 {
@@ -2093,7 +2162,6 @@ type Response struct {
 	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
 	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, up to what its backlog can cause.
-	IsBusy          bool                   `protobuf:"varint,32,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`                              // The store has declined an AwaitResultsRequest, because it receives too many requests.
 	IsStoreSlow     bool                   `protobuf:"varint,33,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`             // For reads: the store is much slower than its peers, so a client should prefer them.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2101,7 +2169,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2181,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2194,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -2157,13 +2225,6 @@ func (x *Response) GetCommitLatencyUs() uint32 {
 	return 0
 }
 
-func (x *Response) GetIsBusy() bool {
-	if x != nil {
-		return x.IsBusy
-	}
-	return false
-}
-
 func (x *Response) GetIsStoreSlow() bool {
 	if x != nil {
 		return x.IsStoreSlow
@@ -2184,7 +2245,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2257,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2270,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -2249,7 +2310,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2322,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2335,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Route) GetRangeId() uint64 {
@@ -2341,7 +2402,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2414,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2427,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupRequest) GetKeys() [][]byte {
@@ -2418,7 +2479,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2491,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2504,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRangesRequest) GetRoutesOnly() bool {
@@ -2490,7 +2551,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2563,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2576,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -2546,7 +2607,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2619,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2632,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -2663,7 +2724,7 @@ type HotPrefix struct {
 
 func (x *HotPrefix) Reset() {
 	*x = HotPrefix{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2736,7 @@ func (x *HotPrefix) String() string {
 func (*HotPrefix) ProtoMessage() {}
 
 func (x *HotPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2749,7 @@ func (x *HotPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPrefix.ProtoReflect.Descriptor instead.
 func (*HotPrefix) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HotPrefix) GetPrefix() []byte {
@@ -2726,7 +2787,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2799,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2812,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -2806,7 +2867,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2879,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2892,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{26}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -2859,7 +2920,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[27]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2932,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[27]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2945,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{27}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -3065,11 +3126,16 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
 	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\x12-\n" +
 	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\x12\x1c\n" +
-	"\tchecksums\x18\x14 \x03(\x06R\tchecksums\"\x9c\x01\n" +
-	"\x13AwaitResultsRequest\x12\x1b\n" +
-	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x1b\n" +
+	"\tchecksums\x18\x14 \x03(\x06R\tchecksums\"}\n" +
+	"\x12ResultSubscription\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1b\n" +
 	"\trange_ids\x18\x03 \x03(\x06R\brangeIds\x12-\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xd3\x01\n" +
+	"\x0fFollowerResults\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12$\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12\x1c\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\x120\n" +
+	"\aresults\x18\x04 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x96\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
@@ -3154,13 +3220,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
 	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\x12'\n" +
-	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\x85\x02\n" +
+	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xec\x01\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
 	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\x12*\n" +
-	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\x12\x17\n" +
-	"\ais_busy\x18  \x01(\bR\x06isBusy\x12\"\n" +
+	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\x12\"\n" +
 	"\ris_store_slow\x18! \x01(\bR\visStoreSlow\"\xcf\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
@@ -3285,7 +3350,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -3302,95 +3367,97 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*ObjectVersion)(nil),         // 12: tristore.index.ObjectVersion
 	(*PartVersion)(nil),           // 13: tristore.index.PartVersion
 	(*WriterBatch)(nil),           // 14: tristore.index.WriterBatch
-	(*AwaitResultsRequest)(nil),   // 15: tristore.index.AwaitResultsRequest
-	(*Read)(nil),                  // 16: tristore.index.Read
-	(*ReadBatch)(nil),             // 17: tristore.index.ReadBatch
-	(*Result)(nil),                // 18: tristore.index.Result
-	(*Details)(nil),               // 19: tristore.index.Details
-	(*ListedVersion)(nil),         // 20: tristore.index.ListedVersion
-	(*ListedUpload)(nil),          // 21: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 22: tristore.index.KeyReferences
-	(*Response)(nil),              // 23: tristore.index.Response
-	(*RangeLoad)(nil),             // 24: tristore.index.RangeLoad
-	(*Route)(nil),                 // 25: tristore.index.Route
-	(*LookupRequest)(nil),         // 26: tristore.index.LookupRequest
-	(*ListRangesRequest)(nil),     // 27: tristore.index.ListRangesRequest
-	(*RangeStatusList)(nil),       // 28: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 29: tristore.index.RangeStatus
-	(*HotPrefix)(nil),             // 30: tristore.index.HotPrefix
-	(*SplitRecord)(nil),           // 31: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 32: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 33: tristore.index.StoreLoad
-	nil,                           // 34: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 35: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 36: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 37: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 38: tristore.index.BucketConfiguration
-	(*ObjectLock)(nil),            // 39: tristore.index.ObjectLock
-	(*ClockReading)(nil),          // 40: tristore.index.ClockReading
-	(*clusterpb.ExtentBytes)(nil), // 41: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 42: tristore.index.Upload
-	(*Part)(nil),                  // 43: tristore.index.Part
-	(*Object)(nil),                // 44: tristore.index.Object
+	(*ResultSubscription)(nil),    // 15: tristore.index.ResultSubscription
+	(*FollowerResults)(nil),       // 16: tristore.index.FollowerResults
+	(*Read)(nil),                  // 17: tristore.index.Read
+	(*ReadBatch)(nil),             // 18: tristore.index.ReadBatch
+	(*Result)(nil),                // 19: tristore.index.Result
+	(*Details)(nil),               // 20: tristore.index.Details
+	(*ListedVersion)(nil),         // 21: tristore.index.ListedVersion
+	(*ListedUpload)(nil),          // 22: tristore.index.ListedUpload
+	(*KeyReferences)(nil),         // 23: tristore.index.KeyReferences
+	(*Response)(nil),              // 24: tristore.index.Response
+	(*RangeLoad)(nil),             // 25: tristore.index.RangeLoad
+	(*Route)(nil),                 // 26: tristore.index.Route
+	(*LookupRequest)(nil),         // 27: tristore.index.LookupRequest
+	(*ListRangesRequest)(nil),     // 28: tristore.index.ListRangesRequest
+	(*RangeStatusList)(nil),       // 29: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 30: tristore.index.RangeStatus
+	(*HotPrefix)(nil),             // 31: tristore.index.HotPrefix
+	(*SplitRecord)(nil),           // 32: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 33: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 34: tristore.index.StoreLoad
+	nil,                           // 35: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 36: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 37: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),         // 38: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),   // 39: tristore.index.BucketConfiguration
+	(*ObjectLock)(nil),            // 40: tristore.index.ObjectLock
+	(*ClockReading)(nil),          // 41: tristore.index.ClockReading
+	(*clusterpb.ExtentBytes)(nil), // 42: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 43: tristore.index.Upload
+	(*Part)(nil),                  // 44: tristore.index.Part
+	(*Object)(nil),                // 45: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	7,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	11, // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	13, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	35, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	35, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	36, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	36, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	36, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	37, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	5,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	12, // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
 	10, // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
 	8,  // 10: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
-	37, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
-	38, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
+	38, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
+	39, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
 	12, // 14: tristore.index.Arguments.if_null_version:type_name -> tristore.index.ObjectVersion
-	39, // 15: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
-	40, // 16: tristore.index.Arguments.reached_time:type_name -> tristore.index.ClockReading
+	40, // 15: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
+	41, // 16: tristore.index.Arguments.reached_time:type_name -> tristore.index.ClockReading
 	2,  // 17: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	35, // 18: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	35, // 19: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	36, // 18: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	36, // 19: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
 	6,  // 20: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	3,  // 21: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 22: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	16, // 23: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 24: tristore.index.Result.status:type_name -> tristore.index.Status
-	41, // 25: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	19, // 26: tristore.index.Result.details:type_name -> tristore.index.Details
-	36, // 27: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	35, // 28: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	42, // 29: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	43, // 30: tristore.index.Details.parts:type_name -> tristore.index.Part
-	21, // 31: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	22, // 32: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	25, // 33: tristore.index.Details.route:type_name -> tristore.index.Route
-	20, // 34: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	38, // 35: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
-	8,  // 36: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
-	44, // 37: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	42, // 38: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	35, // 39: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	42, // 40: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	18, // 41: tristore.index.Response.results:type_name -> tristore.index.Result
-	25, // 42: tristore.index.Response.routes:type_name -> tristore.index.Route
-	24, // 43: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 44: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	29, // 45: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	25, // 46: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	31, // 47: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	30, // 48: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 49: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	31, // 50: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	34, // 51: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	19, // 21: tristore.index.FollowerResults.results:type_name -> tristore.index.Result
+	3,  // 22: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 23: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	17, // 24: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 25: tristore.index.Result.status:type_name -> tristore.index.Status
+	42, // 26: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	20, // 27: tristore.index.Result.details:type_name -> tristore.index.Details
+	37, // 28: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	36, // 29: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	43, // 30: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	44, // 31: tristore.index.Details.parts:type_name -> tristore.index.Part
+	22, // 32: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	23, // 33: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	26, // 34: tristore.index.Details.route:type_name -> tristore.index.Route
+	21, // 35: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	39, // 36: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
+	8,  // 37: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
+	45, // 38: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	43, // 39: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	36, // 40: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	43, // 41: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	19, // 42: tristore.index.Response.results:type_name -> tristore.index.Result
+	26, // 43: tristore.index.Response.routes:type_name -> tristore.index.Route
+	25, // 44: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 45: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	30, // 46: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	26, // 47: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	32, // 48: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	31, // 49: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 50: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	32, // 51: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	35, // 52: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -3401,15 +3468,15 @@ func file_internal_index_indexpb_service_proto_init() {
 	file_internal_index_indexpb_rows_proto_init()
 	file_internal_index_indexpb_service_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_index_indexpb_service_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_index_indexpb_service_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_index_indexpb_service_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_index_indexpb_service_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

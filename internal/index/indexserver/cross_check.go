@@ -90,22 +90,17 @@ func (c *confirmedStates) containsAll(states []rangestate.AdmissionState) bool {
 	return !slices.ContainsFunc(states, func(state rangestate.AdmissionState) bool { return !c.states[state] })
 }
 
-// needsCrossCheck reports whether one of the results of mutations has a digest, and depends on more than confirmed states.
-func (r *activeRange) needsCrossCheck(mutations []*indexpb.Mutation, applied rangestate.CommandResult) bool {
-	for i, mutation := range mutations {
-		isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
-		if result := &applied.Results[i]; result.Digest != 0 && (!isUnconditional || result.Status != indexpb.Status_OK) {
-			return true
-		}
-	}
-	return !r.confirmedStates.containsAll(applied.AdmissionStates)
+// needsCrossCheck reports whether one of the results of applied has a digest, and depends on more than confirmed states.
+func (r *activeRange) needsCrossCheck(applied rangestate.CommandResult) bool {
+	return applied.DependsOnRows || !r.confirmedStates.containsAll(applied.AdmissionStates)
 }
 
-// crossCheckEntry fails with replication.ErrOutcomeUnknown unless a second replica has the same results.
-func (s *Server) crossCheckEntry(ctx context.Context, rangeID, entryIndex uint64) error {
-	if err := s.crossChecker.CheckOutcome(ctx, rangeID, entryIndex); err != nil {
-		s.config.Logger.Debug("cross-check of an index entry failed", "range", rangeID, "error", err)
+// confirmCommand fails with replication.ErrOutcomeUnknown unless a second replica has the same results for the entry of applied.
+func (s *Server) confirmCommand(ctx context.Context, active *activeRange, applied rangestate.CommandResult) error {
+	if err := s.crossChecker.CheckOutcome(ctx, active.id, applied.EntryIndex); err != nil {
+		s.config.Logger.Debug("cross-check of an index entry failed", "range", active.id, "error", err)
 		return replication.ErrOutcomeUnknown
 	}
+	active.confirmedStates.add(applied.AdmissionStates)
 	return nil
 }

@@ -2,140 +2,100 @@ package indexserver
 
 import (
 	"context"
+	"maps"
 	"sync"
+	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
-// handleAwaitResults returns the results of mutations that the caller has sent to a leader in another site, as soon as
-// the local followers have applied all of them and a peer has confirmed them. A result that this store cannot give is WRONG_OWNER.
-func (s *Server) handleAwaitResults(ctx context.Context, request *indexpb.AwaitResultsRequest) (*indexpb.Response, error) {
-	response := newResponse(len(request.Sequences))
-	if request.FencedIncarnation > s.fencedIncarnation.Load() {
-		return response, nil
+type subscriptionKey struct{ writerID, rangeID uint64 }
+
+type subscription struct {
+	nodeID uint32
+	// fencedIncarnation is that of the request, and was applied before the subscription began.
+	fencedIncarnation uint64
+	endTime           time.Time
+}
+
+// resultPublisher sends a writer the results of the mutations that it has sent to a leader in another site, as soon as the
+// local follower has applied them. A command costs one message, and neither a request nor a goroutine. No message is
+// repeated, because the leader answers too. It implements rangestate.ResultListener. See journal/follower-commit.md.
+type resultPublisher struct {
+	server *Server
+
+	mutex         sync.RWMutex
+	subscriptions map[subscriptionKey]subscription
+	nextSweepTime time.Time
+}
+
+func (p *resultPublisher) handleSubscription(request *indexpb.ResultSubscription, call rpc.ServerCall[*rpc.Empty]) {
+	call.Payload.Release()
+	s := p.server
+	if request.FencedIncarnation > s.fencedIncarnation.Load() || s.requests.isOverloaded() {
+		return
 	}
-	if response.IsBusy = !s.admitAwait(); response.IsBusy {
-		return response, nil
-	}
-	waiter := s.resultWaiters.add(request)
+	s.config.Transport.Connect(call.Peer, rpc.LaneMetadata)
 	for _, rangeID := range request.RangeIds {
 		s.host.ExpectCommands(rangeID)
 	}
-	timer := startReplyTimer(ctx)
-	defer timer.Stop()
-	select {
-	case <-waiter.done:
-	case <-timer.C:
-	case <-ctx.Done():
+	now := time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.After(p.nextSweepTime) {
+		p.nextSweepTime = now.Add(indexpb.SubscriptionPeriod)
+		maps.DeleteFunc(p.subscriptions, func(_ subscriptionKey, old subscription) bool { return now.After(old.endTime) })
 	}
-	s.resultWaiters.remove(waiter)
-	if waiter.remainingCount > 0 {
-		return response, nil
+	for _, rangeID := range request.RangeIds {
+		p.subscriptions[subscriptionKey{request.WriterId, rangeID}] = subscription{call.Peer, request.FencedIncarnation, now.Add(indexpb.SubscriptionPeriod)}
 	}
-	var others sync.WaitGroup
-	for i, command := range waiter.commands {
-		confirm := func() {
-			if s.crossCheckEntry(ctx, command.rangeID, command.entryIndex) == nil {
-				for responseIndex, result := range command.resultsByResponseIndex {
-					response.Results[responseIndex] = result
-				}
-			}
-		}
-		if i < len(waiter.commands)-1 {
-			others.Go(confirm)
-		} else {
-			confirm()
-		}
+}
+
+// FindResultHandler implements rangestate.ResultListener.
+func (p *resultPublisher) FindResultHandler(rangeID, writerID uint64) func(rangestate.CommandResult) {
+	p.mutex.RLock()
+	subscriber, found := p.subscriptions[subscriptionKey{writerID, rangeID}]
+	p.mutex.RUnlock()
+	if !found || time.Now().After(subscriber.endTime) {
+		return nil
 	}
-	others.Wait()
-	return response, nil
-}
-
-// resultWaiter is one call of handleAwaitResults. The mutex of its table protects it until it is removed.
-type resultWaiter struct {
-	request        *indexpb.AwaitResultsRequest
-	commands       []*awaitedCommand
-	remainingCount int
-	done           chan struct{}
-}
-
-// awaitedCommand is an applied command with results for one waiter.
-type awaitedCommand struct {
-	rangeID, entryIndex    uint64
-	resultsByResponseIndex map[int]*indexpb.Result
-}
-
-type awaitedResult struct {
-	waiter        *resultWaiter
-	responseIndex int
-}
-
-// resultWaiterTable implements rangestate.ResultListener. Of two waiters for one mutation, the later one gets its result.
-type resultWaiterTable struct {
-	mutex sync.Mutex
-	// byWriterID has the missing results of each writer by sequence.
-	byWriterID map[uint64]map[uint64]awaitedResult
-}
-
-func (t *resultWaiterTable) add(request *indexpb.AwaitResultsRequest) *resultWaiter {
-	waiter := &resultWaiter{request: request, remainingCount: len(request.Sequences), done: make(chan struct{})}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.byWriterID[request.WriterId] == nil {
-		t.byWriterID[request.WriterId] = make(map[uint64]awaitedResult, len(request.Sequences))
+	if p.server.requests.isOverloaded() {
+		p.server.metrics.declinedResults.Inc()
+		return nil
 	}
-	bySequence := t.byWriterID[request.WriterId]
-	for i, sequence := range request.Sequences {
-		bySequence[sequence] = awaitedResult{waiter, i}
-	}
-	return waiter
+	return func(applied rangestate.CommandResult) { p.publishResults(rangeID, writerID, subscriber, applied) }
 }
 
-func (t *resultWaiterTable) remove(waiter *resultWaiter) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bySequence := t.byWriterID[waiter.request.WriterId]
-	if waiter.remainingCount > 0 {
-		for _, sequence := range waiter.request.Sequences {
-			if bySequence[sequence].waiter == waiter {
-				delete(bySequence, sequence)
-			}
+// publishResults needs the same confirmation by a peer as a leader's response does. It does not block.
+func (p *resultPublisher) publishResults(rangeID, writerID uint64, subscriber subscription, applied rangestate.CommandResult) {
+	s := p.server
+	status, _ := s.host.Status(rangeID)
+	if !status.IsVerified || len(applied.StoredResults) == 0 {
+		return
+	}
+	s.host.ExpectCommands(rangeID) // The leader may have moved to another site.
+	message := &indexpb.FollowerResults{
+		WriterId: writerID, LeaderNodeId: status.LeaderNodeID, FencedIncarnation: subscriber.fencedIncarnation,
+		Sequences: make([]uint64, len(applied.StoredResults)), Results: make([]*indexpb.Result, len(applied.StoredResults)),
+	}
+	for i, stored := range applied.StoredResults {
+		message.Sequences[i], message.Results[i] = stored.Sequence, stored.Result
+	}
+	send := func() {
+		if indexpb.FollowerResultsMethod.Send(s.config.Transport, subscriber.nodeID, rpc.LaneMetadata, message, rpc.Payload{}) == nil {
+			s.metrics.publishedResults.Inc()
 		}
 	}
-	if len(bySequence) == 0 {
-		delete(t.byWriterID, waiter.request.WriterId)
+	active := s.findActiveRange(status.Descriptor)
+	if !active.needsCrossCheck(applied) {
+		send()
+		return
 	}
-}
-
-// IsAwaited implements rangestate.ResultListener.
-func (t *resultWaiterTable) IsAwaited(writerID uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.byWriterID[writerID]) > 0
-}
-
-// HandleResults implements rangestate.ResultListener.
-func (t *resultWaiterTable) HandleResults(rangeID, entryIndex, writerID uint64, stored []rangestate.StoredResult) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bySequence := t.byWriterID[writerID]
-	var command *awaitedCommand
-	var lastWaiter *resultWaiter
-	for _, result := range stored {
-		awaited, found := bySequence[result.Sequence]
-		if !found {
-			continue
+	s.startTask(func(ctx context.Context) {
+		if s.confirmCommand(ctx, active, applied) == nil {
+			send()
 		}
-		delete(bySequence, result.Sequence)
-		waiter := awaited.waiter
-		if waiter != lastWaiter {
-			command, lastWaiter = &awaitedCommand{rangeID, entryIndex, map[int]*indexpb.Result{}}, waiter
-			waiter.commands = append(waiter.commands, command)
-		}
-		command.resultsByResponseIndex[awaited.responseIndex] = result.Result
-		if waiter.remainingCount--; waiter.remainingCount == 0 {
-			close(waiter.done)
-		}
-	}
+	})
 }

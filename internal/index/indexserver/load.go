@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -27,12 +28,9 @@ const (
 	// down, and more leaders would only make them smaller.
 	minRequestGap = 5 * time.Millisecond
 	// A store that receives overloadThreshold for overloadWindow is slow because of its requests, which would
-	// follow a hand-off to the next store.
+	// follow a hand-off to the next store. It also sends no follower results, which only save time.
 	overloadThreshold = 1.5
 	overloadWindow    = 200 * time.Millisecond
-	// A store answers for leaders in other sites only up to maxAwaitLoad, its own load as a leader included. Those
-	// requests only save time, and would lengthen the recovery from an overload.
-	maxAwaitLoad = 0.25
 )
 
 // rangeRates are per second. A request that several ranges share is divided between them.
@@ -74,26 +72,13 @@ type requestFilter struct {
 	// windowCount requests were counted since windowStart.
 	windowStart time.Time
 	windowCount int
-	// awaitCount requests for a follower's results were admitted in the same window.
-	awaitCount int
+	// overloadEndTime is nil until a window has exceeded overloadThreshold.
+	overloadEndTime atomic.Pointer[time.Time]
 }
 
-func (f *requestFilter) advanceWindowLocked(now time.Time) {
-	if now.Sub(f.windowStart) > overloadWindow {
-		f.windowStart, f.windowCount, f.awaitCount = now, 0, 0
-	}
-}
-
-// admitAwait admits a request for a follower's results up to maxAwaitLoad.
-func (s *Server) admitAwait() bool {
-	s.requests.mutex.Lock()
-	defer s.requests.mutex.Unlock()
-	s.requests.advanceWindowLocked(time.Now())
-	if float64(s.requests.windowCount+s.requests.awaitCount) >= maxAwaitLoad*s.config.TargetRequestRate*overloadWindow.Seconds() {
-		return false
-	}
-	s.requests.awaitCount++
-	return true
+func (f *requestFilter) isOverloaded() bool {
+	endTime := f.overloadEndTime.Load()
+	return endTime != nil && time.Now().Before(*endTime)
 }
 
 // countRequest divides one request message between the ranges that serve it.
@@ -107,10 +92,13 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	if isCounted {
 		s.requests.lastTimes[peerID] = now
 	}
-	s.requests.advanceWindowLocked(now)
+	if now.Sub(s.requests.windowStart) > overloadWindow {
+		s.requests.windowStart, s.requests.windowCount = now, 0
+	}
 	if isCounted {
 		if s.requests.windowCount++; s.requests.windowCount == int(overloadThreshold*s.config.TargetRequestRate*overloadWindow.Seconds())+1 {
 			s.host.SuppressLeaderTransfer()
+			s.requests.overloadEndTime.Store(new(now.Add(2 * overloadWindow)))
 		}
 	}
 	s.requests.mutex.Unlock()

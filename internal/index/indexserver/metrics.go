@@ -10,6 +10,8 @@ type metrics struct {
 	refusedMutations  prometheus.Counter
 	damagedCommands   prometheus.Counter
 	reads             prometheus.Counter
+	publishedResults  prometheus.Counter
+	declinedResults   prometheus.Counter
 	splits            *prometheus.CounterVec
 	moves             prometheus.Counter
 	consistencyChecks *prometheus.CounterVec
@@ -31,6 +33,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		reads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_reads_total", Help: "Linearizable reads that this store served.",
+		}),
+		publishedResults: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_published_commands_total", Help: "Commands whose results this store sent to their writer as a follower.",
+		}),
+		declinedResults: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_declined_commands_total", Help: "Commands of subscribers whose results this store left to the leader, because it was overloaded.",
 		}),
 		splits: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tristore_index_splits_total", Help: "Splits that this store committed, by reason.",

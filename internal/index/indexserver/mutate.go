@@ -144,16 +144,12 @@ func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, shar
 				reportRewrittenTime(mutations[j], &results[j])
 			}
 		}
-		if err != nil || !active.needsCrossCheck(mutations, applied) {
+		if err != nil || !active.needsCrossCheck(applied) {
 			done <- commandOutcome{admitted, results, err}
 			return
 		}
 		go func() { // This callback must not block.
-			err := s.crossCheckEntry(ctx, active.id, applied.EntryIndex)
-			if err == nil {
-				active.confirmedStates.add(applied.AdmissionStates)
-			}
-			done <- commandOutcome{admitted, results, err}
+			done <- commandOutcome{admitted, results, s.confirmCommand(ctx, active, applied)}
 		}()
 	})
 	return true

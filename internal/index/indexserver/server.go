@@ -88,7 +88,7 @@ type Server struct {
 	presplitter   *splitpolicy.Presplitter
 	twoSiteReader *replication.TwoSiteReader[*indexpb.ReadBatch, *indexpb.Response]
 	crossChecker  *replication.CrossChecker
-	resultWaiters resultWaiterTable
+	publisher     resultPublisher
 	metrics       *metrics
 
 	requests  requestFilter
@@ -124,7 +124,7 @@ func Open(config Config) (*Server, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
-	s.resultWaiters.byWriterID = make(map[uint64]map[uint64]awaitedResult)
+	s.publisher = resultPublisher{server: s, subscriptions: make(map[subscriptionKey]subscription)}
 	s.requests.lastTimes = make(map[uint32]time.Time)
 	s.pendingDeletions = semaphore.NewWeighted(s.computeDeletionLimit())
 	s.load.Store(new(indexpb.StoreLoad))
@@ -144,7 +144,7 @@ func Open(config Config) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 
 	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
-	indexpb.AwaitResultsMethod.Handle(config.Transport, s.handleAwaitResults)
+	indexpb.SubscribeToResultsMethod.HandleInline(config.Transport, s.publisher.handleSubscription)
 	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
 	indexpb.PeekMethod.Handle(config.Transport, s.handlePeek)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
@@ -164,7 +164,7 @@ func (s *Server) Host() *replication.Host { return s.host }
 // Close stops serving and closes the store.
 func (s *Server) Close() error {
 	indexpb.MutateMethod.Unregister(s.config.Transport)
-	indexpb.AwaitResultsMethod.Unregister(s.config.Transport)
+	indexpb.SubscribeToResultsMethod.Unregister(s.config.Transport)
 	indexpb.ReadMethod.Unregister(s.config.Transport)
 	indexpb.PeekMethod.Unregister(s.config.Transport)
 	indexpb.LookupMethod.Unregister(s.config.Transport)
@@ -199,7 +199,7 @@ func (s *Server) startTask(task func(ctx context.Context)) {
 type application struct{ server *Server }
 
 func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
-	return rangestate.NewStateMachine(view, &a.server.resultWaiters)
+	return rangestate.NewStateMachine(view, &a.server.publisher)
 }
 
 func (application) RowSpans(startKey, endKey []byte) []replication.Span {

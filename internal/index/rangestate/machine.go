@@ -35,6 +35,8 @@ type Machine struct {
 	outcome uint64
 	// storedResults are those of the last command, on the proposer.
 	storedResults []StoredResult
+	// dependsOnRows is CommandResult.DependsOnRows of the last command.
+	dependsOnRows bool
 	// admissionStates are those of the last command, on the proposer. revision is that of the next one.
 	admissionStates []AdmissionState
 	revision        uint64
@@ -67,7 +69,7 @@ func Load(view View) (*Machine, error) {
 // Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
 // It skips a command that does not match its checksum, and then returns no result.
 func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
-	m.outcome, m.storedResults, m.admissionStates = 0, nil, nil
+	m.outcome, m.storedResults, m.admissionStates, m.dependsOnRows = 0, nil, nil, false
 	command, err := parseCommand(encoded)
 	if errors.Is(err, errDamagedCommand) {
 		m.revision++ // The other replicas may have an intact copy.
@@ -107,6 +109,8 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
 			m.outcome += change.result.Digest
 			m.recordAdmissionState(batch, mutation)
+			isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
+			m.dependsOnRows = m.dependsOnRows || !isUnconditional || change.result.Status != indexpb.Status_OK
 		}
 	}
 	if m.epochFloor > previousFloor {

@@ -31,11 +31,10 @@ type Batch interface {
 	Delete(key []byte)
 }
 
-// ResultListener receives the results of commands that another replica has proposed. Its methods must not block.
+// ResultListener receives the results of commands that another replica has proposed.
 type ResultListener interface {
-	IsAwaited(writerID uint64) bool
-	// HandleResults is called once views include the command.
-	HandleResults(rangeID, entryIndex, writerID uint64, stored []StoredResult)
+	// FindResultHandler returns nil, or a function that is called once views include the writer's current command. Neither blocks.
+	FindResultHandler(rangeID, writerID uint64) func(CommandResult)
 }
 
 // StoredResult is a result that is final for its mutation: the range repeats its status for every later attempt.
@@ -65,27 +64,34 @@ func (awaitedBatch) IsProposer() bool { return true }
 type CommandResult struct {
 	EntryIndex      uint64           // For replication.CrossChecker.CheckOutcome.
 	Results         []indexpb.Result // Nil if the command was damaged.
+	StoredResults   []StoredResult
 	AdmissionStates []AdmissionState
+	// DependsOnRows reports a result with a digest that is not the success of an unconditional PUT or DELETE.
+	DependsOnRows bool
 }
 
 func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, error) {
-	if writerID := peekWriterID(command); !batch.IsProposer() && h.listener.IsAwaited(writerID) {
-		return nil, h.applyAwaited(batch, writerID, command)
-	}
-	results, err := h.machine.Apply(batch, command)
-	batch.RecordOutcome(h.machine.outcome)
+	var handleResult func(CommandResult)
+	var appliedBatch Batch = batch
 	if !batch.IsProposer() {
+		if handleResult = h.listener.FindResultHandler(batch.Descriptor().GroupId, peekWriterID(command)); handleResult != nil {
+			appliedBatch = awaitedBatch{batch}
+		}
+	}
+	m := h.machine
+	results, err := m.Apply(appliedBatch, command)
+	batch.RecordOutcome(m.outcome)
+	if !appliedBatch.IsProposer() {
 		return nil, err
 	}
-	return CommandResult{EntryIndex: batch.Index(), Results: results, AdmissionStates: h.machine.admissionStates}, err
-}
-
-func (h hostedMachine) applyAwaited(batch *replication.Batch, writerID uint64, command []byte) error {
-	_, err := h.machine.Apply(awaitedBatch{batch}, command)
-	batch.RecordOutcome(h.machine.outcome)
-	entryIndex, stored := batch.Index(), h.machine.storedResults
-	batch.AddCommitCallback(func() { h.listener.HandleResults(batch.Descriptor().GroupId, entryIndex, writerID, stored) })
-	return err
+	applied := CommandResult{
+		EntryIndex: batch.Index(), Results: results, StoredResults: m.storedResults, AdmissionStates: m.admissionStates, DependsOnRows: m.dependsOnRows,
+	}
+	if handleResult != nil {
+		batch.AddCommitCallback(func() { handleResult(applied) })
+		return nil, err
+	}
+	return applied, err
 }
 
 func (h hostedMachine) Flush(batch *replication.Batch) error {
