@@ -35,8 +35,7 @@ import (
 type ClientConfig struct {
 	Transport *rpc.Transport
 	Source    cluster.Source
-	// WriterID is random. No other Client, in this or any other process, ever uses it. A Transport has at most
-	// one Client with a WriterID, which receives the results that followers send to its node.
+	// WriterID is random. No other Client, in this or any other process, ever uses it.
 	WriterID uint64
 	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
 	IsSiteSilent func(site int) bool
@@ -62,6 +61,7 @@ type Client struct {
 	metrics             clientMetrics
 	fastestGet          atomic.Int64 // In nanoseconds; zero before the first Get.
 	fastestRemoteCommit atomic.Int64 // The same for the commits of leaders in other sites.
+	lastRemoteCommit    atomic.Int64 // The latest of those.
 	subscriptions       subscriptionTable
 	nodeCounts          atomic.Pointer[nodeCounts]
 	lastCongestion      atomic.Pointer[time.Time]
@@ -88,9 +88,6 @@ func NewClient(config ClientConfig) *Client {
 	c.localStores.byNodeID = map[uint32]*storeHistory{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.subscriptions.byNodeID = map[uint32]*followerSubscriptions{}
-	if config.WriterID != 0 {
-		indexpb.FollowerResultsMethod.HandleInline(config.Transport, c.handleFollowerResults)
-	}
 	return c
 }
 

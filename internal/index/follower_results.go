@@ -14,9 +14,17 @@ import (
 const (
 	// minFollowerResultLatency is the time that every commit at a leader in another site must have taken, for a follower's
 	// result to be worth its messages.
-	minFollowerResultLatency    = 12 * time.Millisecond
+	minFollowerResultLatency = 12 * time.Millisecond
+	// While commits take maxSubscribingLatencyFactor times as long as the fastest, a subscription would only lengthen a queue.
+	maxSubscribingLatencyFactor = 3
 	subscriptionRenewalInterval = indexpb.SubscriptionPeriod / 2
 )
+
+// areFollowerResultsUseful reports whether a follower answers enough earlier than a leader in another site, and the index can afford it.
+func (c *Client) areFollowerResultsUseful() bool {
+	fastest := c.fastestRemoteCommit.Load()
+	return fastest >= int64(minFollowerResultLatency) && c.lastRemoteCommit.Load() <= maxSubscribingLatencyFactor*fastest && !c.isCongested()
+}
 
 func (c *Client) isInOtherSite(nodeID uint32) bool {
 	nodes := c.config.Source.Map().Nodes
@@ -28,6 +36,7 @@ func (c *Client) recordCommit(nodeID uint32, latency time.Duration) {
 	c.localStores.recordCommit(nodeID)
 	if c.isInOtherSite(nodeID) {
 		recordMinimum(&c.fastestRemoteCommit, latency)
+		c.lastRemoteCommit.Store(int64(latency))
 	}
 }
 
@@ -40,7 +49,7 @@ func (c *Client) subscribeToResults(leaderID uint32, operations []*operation) {
 	}
 	c.metrics.remoteMutations.Add(float64(len(operations)))
 	clusterMap := c.config.Source.Map()
-	if !clusterMap.Supports(release.FollowerCommits) || c.fastestRemoteCommit.Load() < int64(minFollowerResultLatency) || c.isCongested() {
+	if !clusterMap.Supports(release.FollowerCommits) || !c.areFollowerResultsUseful() || operations[0].mutation.Retry {
 		return
 	}
 	followerID := c.chooseReadReplica(operations[0], 0, true)
@@ -55,7 +64,8 @@ func (c *Client) subscribeToResults(leaderID uint32, operations []*operation) {
 	}
 	if rangeIDs = c.subscriptions.recordWrites(followerID, rangeIDs); len(rangeIDs) > 0 {
 		request := &indexpb.ResultSubscription{WriterId: c.config.WriterID, RangeIds: rangeIDs, FencedIncarnation: clusterMap.GetFencedIncarnation()}
-		_ = indexpb.SubscribeToResultsMethod.Send(c.config.Transport, followerID, rpc.LaneMetadata, request, rpc.Payload{}) // The leader answers too.
+		indexpb.SubscribeToResultsMethod.Subscribe(c.config.Transport, followerID, rpc.LaneMetadata, request, indexpb.SubscriptionPeriod,
+			func(message *indexpb.FollowerResults) { c.handleFollowerResults(request.FencedIncarnation, message) })
 	}
 }
 
@@ -97,10 +107,9 @@ func (t *subscriptionTable) recordWrites(followerID uint32, writtenIDs []uint64)
 	return dueIDs
 }
 
-func (c *Client) handleFollowerResults(message *indexpb.FollowerResults, call rpc.ServerCall[*rpc.Empty]) {
-	call.Payload.Release()
-	isFenced := message.FencedIncarnation < c.config.Source.Map().GetFencedIncarnation()
-	if message.WriterId != c.config.WriterID || isFenced || len(message.Results) != len(message.Sequences) {
+// handleFollowerResults ignores a subscription from before the client's latest fence, which its store may not have applied.
+func (c *Client) handleFollowerResults(fencedIncarnation uint64, message *indexpb.FollowerResults) {
+	if fencedIncarnation < c.config.Source.Map().GetFencedIncarnation() || len(message.Results) != len(message.Sequences) {
 		return
 	}
 	if monitor, found := c.monitors.Load(message.LeaderNodeId); found {

@@ -191,20 +191,40 @@ func TestWriteThatAFollowerHasAcknowledgedSurvivesASiteAndADrive(t *testing.T) {
 	}
 }
 
-// The follower declines from a quarter of its target on, which is one request in each window here.
-func TestBusyFollowerLeavesTheResultsToTheLeader(t *testing.T) {
+// The follower also leads a range, and is overloaded from the seventh request in 200 ms on.
+func TestOverloadedFollowerLeavesTheResultsToTheLeader(t *testing.T) {
 	options := indextest.Options{SiteRoundTrip: failoverRoundTrip, Configure: func(_ uint32, config *indexserver.Config) { config.TargetRequestRate = 20 }}
 	runFixture(t, options, func(f *fixture) {
-		f.prepareRemoteLeader()
+		f.split("local")
+		f.assignLeaders(func(rangeIndex int) uint32 { return []uint32{remoteLeaderID, answeringFollowerID}[rangeIndex] })
+		f.put("key", 1)
 		f.put("key", 2)
-		f.put("key", 3)
-		time.Sleep(time.Second)
-		startTime := time.Now()
-		f.put("key", 4)
-		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
-			t.Errorf("the commit took %v after the follower had declined, expected two round trips", elapsed)
+		var puts sync.WaitGroup
+		for _, client := range f.addGateways(20) {
+			puts.Go(func() {
+				_, err := client.Put(f.ctx, makeKey("local"), epoch, makeObject(1), index.Conditions{})
+				f.expectSuccess(err)
+			})
 		}
-		time.Sleep(4 * time.Second)
-		f.expectWithin(followerCommitLimit, func() { f.put("key", 5) })
+		puts.Wait()
+		startTime := time.Now()
+		f.put("key", 3)
+		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
+			t.Errorf("the commit took %v beside an overloaded follower, expected two round trips", elapsed)
+		}
+		time.Sleep(2 * time.Second)
+		f.expectWithin(followerCommitLimit, func() { f.put("key", 4) })
+	})
+}
+
+func TestFollowerWithoutItsEpochFloorAcknowledgesNoLatePut(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		f.expectSuccess(f.client.RaiseEpochFloorEverywhere(f.ctx, epoch+1))
+		time.Sleep(time.Second)
+		f.expectSuccess(f.Server(answeringFollowerID).Host().InjectRowLoss(replication.GetLocalRowSpan()))
+		f.Crash(answeringFollowerID)
+		f.Start(answeringFollowerID)
+		time.Sleep(10 * time.Second)
+		f.expectRefusedPut(index.ErrBelowEpochFloor)
 	})
 }

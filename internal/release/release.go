@@ -60,7 +60,7 @@ const ReadCancellation = Release050
 // CrossChecks adds the method index.CrossCheck, and the digests of the index's results.
 const CrossChecks = Release050
 
-// FollowerCommits adds the messages index.SubscribeToResults and index.FollowerResults, and the acknowledgments that followers exchange for them. It needs
+// FollowerCommits adds the method index.SubscribeToResults, its update frames, and the acknowledgments that followers exchange for it. It needs
 // the reads of every leader to wait for the entries that its followers can commit.
 const FollowerCommits = Release050
 

@@ -18,6 +18,11 @@ const (
 	// From this batch interval on, the store's output as a follower also waits for its next round as
 	// a leader, and shares that round's envelopes and sync. See journal/raft-batching.md.
 	minSharedRoundInterval = 6 * time.Millisecond
+	// Between distant sites, a round of requestsPerRound requests has amortized its envelopes, so a store with many callers
+	// shortens its interval to minSharedRoundInterval. A rising commit latency lengthens it again, to 1/maxRoundsPerCommitLatency
+	// of that latency. See journal/follower-commit.md.
+	requestsPerRound          = 16
+	maxRoundsPerCommitLatency = 5
 )
 
 // loopState is the part of a Host that only the event loop uses.
@@ -55,6 +60,11 @@ type eventLoop struct {
 	busyReplicaCount int
 	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
 	commitLatency time.Duration
+	// requestGap is the exponentially weighted time per request, up to lastRoundTime.
+	requestGap    time.Duration
+	lastRoundTime time.Time
+	// hasShortRounds is set while the request rate shortens the batch interval by at least a third.
+	hasShortRounds bool
 	// hasDeadSite is as of the last tick. Every quorum then needs other leaders, so they must not hold their output.
 	hasDeadSite  bool
 	requestBatch []request
@@ -130,7 +140,7 @@ func (l *eventLoop) runEventLoop() {
 				isHoldingOutput = false
 				break
 			}
-			interval := l.computeBatchInterval()
+			interval := l.chooseBatchInterval()
 			batchTimer.Reset(interval)
 			l.processReplicas()
 			isHoldingOutput = interval >= minSharedRoundInterval && !l.hasDeadSite
@@ -144,10 +154,23 @@ func (l *eventLoop) runEventLoop() {
 	}
 }
 
-func (l *eventLoop) computeBatchInterval() time.Duration {
+func (l *eventLoop) chooseBatchInterval() time.Duration {
 	h := l.host
-	interval := min(max(l.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
-	return max(interval, min(h.slowness.MedianRoundTrip()*roundTripPercent/100, maxDistantBatchInterval))
+	distantInterval := min(h.slowness.MedianRoundTrip()*roundTripPercent/100, maxDistantBatchInterval)
+	longInterval := max(min(max(l.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval), distantInterval)
+	interval := longInterval
+	if distantInterval >= minSharedRoundInterval {
+		interval = min(interval, max(minSharedRoundInterval, requestsPerRound*l.requestGap, l.commitLatency/maxRoundsPerCommitLatency))
+	}
+	l.hasShortRounds = interval <= longInterval*2/3
+	return interval
+}
+
+// recordRound notes that a round starts with requestCount requests.
+func (l *eventLoop) recordRound(now time.Time, requestCount int) {
+	gap := min(now.Sub(l.lastRoundTime)/time.Duration(requestCount), maxDistantBatchInterval)
+	l.requestGap += (gap - l.requestGap) / 8
+	l.lastRoundTime = now
 }
 
 func (l *eventLoop) recordRoundLatency(latency time.Duration) {

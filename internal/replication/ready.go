@@ -62,7 +62,7 @@ func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, 
 		if r.leader != nil {
 			r.leader.awaitStoredEntries(message.Responses)
 		}
-		if r.committer.isSubscribed() {
+		if r.committer.isSubscribed() && !r.host.loop.hasShortRounds {
 			r.host.logWriter.hasUrgentWrite = true
 		}
 	case r.pendingWriteCount == 0:

@@ -113,8 +113,12 @@ func (l *eventLoop) admitRequests() bool {
 			r.markDirty()
 		}
 	}
+	if len(requests) == 0 {
+		return false
+	}
+	l.recordRound(now, len(requests))
 	clear(requests)
-	return len(requests) > 0
+	return true
 }
 
 // requestTracker holds the unfinished requests of a replica.

@@ -38,6 +38,8 @@ type pendingCall struct {
 	request  queuedFrame
 	timer    *time.Timer
 	complete func(reply frame, err error)
+	// handleUpdate is set for a subscription.
+	handleUpdate func(update frame)
 }
 
 // outboundConnection is the calling side of one connection, from the dial to its failure.
@@ -223,6 +225,10 @@ func (c *outboundConnection) handleFrame(reply frame) error {
 	if reply.kind == frameKindRequest || reply.kind == frameKindPing {
 		reply.release()
 		return fmt.Errorf("server sent a frame of kind %d", reply.kind)
+	}
+	if reply.kind == frameKindUpdate {
+		c.deliverUpdate(reply)
+		return nil
 	}
 	switch call := c.removeCall(reply.callID); {
 	case call == nil: // a pong, or the reply to a cancelled call

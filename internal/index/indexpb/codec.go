@@ -19,15 +19,13 @@ const FormatVersion = 1
 
 // The procedures of an index store.
 var (
-	MutateMethod     = rpc.NewMethod[WriterBatch, Response](300, "index.Mutate", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
-	ReadMethod       = rpc.NewMethod[ReadBatch, Response](301, "index.Read", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
-	LookupMethod     = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
-	ListRangesMethod = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
-	GetLoadMethod    = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
-	PeekMethod       = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
-	// The next two are one-way messages. The second goes from a store to a subscriber.
-	SubscribeToResultsMethod = rpc.NewMethod[ResultSubscription, rpc.Empty](307, "index.SubscribeToResults", rpc.GatewayNodes|rpc.StorageNodes)
-	FollowerResultsMethod    = rpc.NewMethod[FollowerResults, rpc.Empty](308, "index.FollowerResults", rpc.IndexNodes)
+	MutateMethod             = rpc.NewMethod[WriterBatch, Response](300, "index.Mutate", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
+	ReadMethod               = rpc.NewMethod[ReadBatch, Response](301, "index.Read", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
+	LookupMethod             = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
+	ListRangesMethod         = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
+	GetLoadMethod            = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
+	PeekMethod               = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
+	SubscribeToResultsMethod = rpc.NewMethod[ResultSubscription, FollowerResults](307, "index.SubscribeToResults", rpc.GatewayNodes|rpc.StorageNodes)
 )
 
 // SubscriptionPeriod is how long a ResultSubscription lasts.

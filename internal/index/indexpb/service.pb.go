@@ -1368,14 +1368,12 @@ func (x *ResultSubscription) GetFencedIncarnation() uint64 {
 
 // FollowerResults has the stored results of one command that a follower has applied.
 type FollowerResults struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	WriterId          uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	LeaderNodeId      uint32                 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	Sequences         []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Results           []*Result              `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`                                                // One per sequence.
-	FencedIncarnation uint64                 `protobuf:"varint,15,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"` // That of the subscription.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaderNodeId  uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Results       []*Result              `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"` // One per sequence.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowerResults) Reset() {
@@ -1408,13 +1406,6 @@ func (*FollowerResults) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FollowerResults) GetWriterId() uint64 {
-	if x != nil {
-		return x.WriterId
-	}
-	return 0
-}
-
 func (x *FollowerResults) GetLeaderNodeId() uint32 {
 	if x != nil {
 		return x.LeaderNodeId
@@ -1434,13 +1425,6 @@ func (x *FollowerResults) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
-}
-
-func (x *FollowerResults) GetFencedIncarnation() uint64 {
-	if x != nil {
-		return x.FencedIncarnation
-	}
-	return 0
 }
 
 // Read is a linearizable read of the range that owns key. Scans start at key, and stop at the
@@ -3130,13 +3114,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x12ResultSubscription\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1b\n" +
 	"\trange_ids\x18\x03 \x03(\x06R\brangeIds\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xd3\x01\n" +
-	"\x0fFollowerResults\x12\x1b\n" +
-	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12\x1c\n" +
-	"\tsequences\x18\x03 \x03(\x04R\tsequences\x120\n" +
-	"\aresults\x18\x04 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x96\x06\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x87\x01\n" +
+	"\x0fFollowerResults\x12$\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x120\n" +
+	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\"\x96\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +

@@ -350,9 +350,7 @@ func (m *FollowerResults) CloneVT() *FollowerResults {
 		return (*FollowerResults)(nil)
 	}
 	r := new(FollowerResults)
-	r.WriterId = m.WriterId
 	r.LeaderNodeId = m.LeaderNodeId
-	r.FencedIncarnation = m.FencedIncarnation
 	if rhs := m.Sequences; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1441,9 +1439,6 @@ func (this *FollowerResults) EqualVT(that *FollowerResults) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.WriterId != that.WriterId {
-		return false
-	}
 	if this.LeaderNodeId != that.LeaderNodeId {
 		return false
 	}
@@ -1472,9 +1467,6 @@ func (this *FollowerResults) EqualVT(that *FollowerResults) bool {
 				return false
 			}
 		}
-	}
-	if this.FencedIncarnation != that.FencedIncarnation {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3348,11 +3340,6 @@ func (m *FollowerResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FencedIncarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIncarnation))
-		i--
-		dAtA[i] = 0x78
-	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3362,7 +3349,7 @@ func (m *FollowerResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x22
+			dAtA[i] = 0x1a
 		}
 	}
 	if len(m.Sequences) > 0 {
@@ -3383,18 +3370,12 @@ func (m *FollowerResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x12
 	}
 	if m.LeaderNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderNodeId))
 		i--
-		dAtA[i] = 0x10
-	}
-	if m.WriterId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriterId))
-		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5348,9 +5329,6 @@ func (m *FollowerResults) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.WriterId != 0 {
-		n += 9
-	}
 	if m.LeaderNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
 	}
@@ -5366,9 +5344,6 @@ func (m *FollowerResults) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.FencedIncarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8233,16 +8208,6 @@ func (m *FollowerResults) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriterId", wireType)
-			}
-			m.WriterId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNodeId", wireType)
 			}
@@ -8261,7 +8226,7 @@ func (m *FollowerResults) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
+		case 2:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {
@@ -8337,7 +8302,7 @@ func (m *FollowerResults) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequences", wireType)
 			}
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
 			}
@@ -8371,25 +8336,6 @@ func (m *FollowerResults) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedIncarnation", wireType)
-			}
-			m.FencedIncarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FencedIncarnation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

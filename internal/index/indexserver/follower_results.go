@@ -14,10 +14,8 @@ import (
 type subscriptionKey struct{ writerID, rangeID uint64 }
 
 type subscription struct {
-	nodeID uint32
-	// fencedIncarnation is that of the request, and was applied before the subscription began.
-	fencedIncarnation uint64
-	endTime           time.Time
+	call    rpc.ServerCall[*indexpb.FollowerResults]
+	endTime time.Time
 }
 
 // resultPublisher sends a writer the results of the mutations that it has sent to a leader in another site, as soon as the
@@ -31,13 +29,12 @@ type resultPublisher struct {
 	nextSweepTime time.Time
 }
 
-func (p *resultPublisher) handleSubscription(request *indexpb.ResultSubscription, call rpc.ServerCall[*rpc.Empty]) {
+func (p *resultPublisher) handleSubscription(request *indexpb.ResultSubscription, call rpc.ServerCall[*indexpb.FollowerResults]) {
 	call.Payload.Release()
 	s := p.server
 	if request.FencedIncarnation > s.fencedIncarnation.Load() || s.requests.isOverloaded() {
 		return
 	}
-	s.config.Transport.Connect(call.Peer, rpc.LaneMetadata)
 	for _, rangeID := range request.RangeIds {
 		s.host.ExpectCommands(rangeID)
 	}
@@ -49,7 +46,7 @@ func (p *resultPublisher) handleSubscription(request *indexpb.ResultSubscription
 		maps.DeleteFunc(p.subscriptions, func(_ subscriptionKey, old subscription) bool { return now.After(old.endTime) })
 	}
 	for _, rangeID := range request.RangeIds {
-		p.subscriptions[subscriptionKey{request.WriterId, rangeID}] = subscription{call.Peer, request.FencedIncarnation, now.Add(indexpb.SubscriptionPeriod)}
+		p.subscriptions[subscriptionKey{request.WriterId, rangeID}] = subscription{call, now.Add(indexpb.SubscriptionPeriod)}
 	}
 }
 
@@ -65,11 +62,11 @@ func (p *resultPublisher) FindResultHandler(rangeID, writerID uint64) func(range
 		p.server.metrics.declinedResults.Inc()
 		return nil
 	}
-	return func(applied rangestate.CommandResult) { p.publishResults(rangeID, writerID, subscriber, applied) }
+	return func(applied rangestate.CommandResult) { p.publishResults(rangeID, subscriber, applied) }
 }
 
 // publishResults needs the same confirmation by a peer as a leader's response does. It does not block.
-func (p *resultPublisher) publishResults(rangeID, writerID uint64, subscriber subscription, applied rangestate.CommandResult) {
+func (p *resultPublisher) publishResults(rangeID uint64, subscriber subscription, applied rangestate.CommandResult) {
 	s := p.server
 	status, _ := s.host.Status(rangeID)
 	if !status.IsVerified || len(applied.StoredResults) == 0 {
@@ -77,14 +74,14 @@ func (p *resultPublisher) publishResults(rangeID, writerID uint64, subscriber su
 	}
 	s.host.ExpectCommands(rangeID) // The leader may have moved to another site.
 	message := &indexpb.FollowerResults{
-		WriterId: writerID, LeaderNodeId: status.LeaderNodeID, FencedIncarnation: subscriber.fencedIncarnation,
-		Sequences: make([]uint64, len(applied.StoredResults)), Results: make([]*indexpb.Result, len(applied.StoredResults)),
+		LeaderNodeId: status.LeaderNodeID,
+		Sequences:    make([]uint64, len(applied.StoredResults)), Results: make([]*indexpb.Result, len(applied.StoredResults)),
 	}
 	for i, stored := range applied.StoredResults {
 		message.Sequences[i], message.Results[i] = stored.Sequence, stored.Result
 	}
 	send := func() {
-		if indexpb.FollowerResultsMethod.Send(s.config.Transport, subscriber.nodeID, rpc.LaneMetadata, message, rpc.Payload{}) == nil {
+		if subscriber.call.Publish(message) == nil {
 			s.metrics.publishedResults.Inc()
 		}
 	}
