@@ -13,7 +13,7 @@ a round trip for the quorum, and half a round trip back. But the entry reaches t
 | The voters acknowledge to the gateway | A commit is no result: the epoch floor, conditions and times need the rows. |
 | The gateway sends the mutation through a local follower | The same messages, but a stalled follower then blocks the write and needs hedges. |
 | The entry names the follower and the gateway, and the follower pushes the result | One message fewer. It changes the log's format, and the gateway needs a handler. Not built. |
-| **The gateway also waits at a local follower, which subscribes to the voters' acknowledgments** | Built. The leader's path is unchanged and is the fallback, so no message is ever repeated. |
+| **The gateway also waits at a local follower, which subscribes to the voters' acknowledgments** | Built. The leader's path is unchanged and is the fallback, so no message is ever repeated. The request per batch has since become [a subscription](#subscriptions). |
 
 The follower subscribes to its own site and the leader's: six voters, of which five are a quorum. The leader's own sync waits for its next round, so it is usually the sixth.
 It gives only results that the range has stored, because those hold for every attempt. The leader's response still ends the batch, and feeds the admission control.
@@ -81,4 +81,46 @@ With 432 gateways a batch has about one mutation, so waiting at a follower adds 
 | Also one cross-check per entry, not per command | 2.3 |
 | **It declines above a quarter of its target** | 2.0, with other changes since; 1.9 at 30% |
 
-A cell near its capacity therefore commits mostly at the old latency.
+That limit was wrong: at [full size](where-the-time-goes.md) followers answered 144 of 78,000 commits a second, on index machines that were half idle.
+
+## Subscriptions
+
+A leader at full size receives about 1,900 batches a second, of 1.2 mutations each, so its own load was three times the limit. What the limit guarded against was a second
+request for each batch: a packet in the store's receive queue, a goroutine, two timers, and a cross-check for each entry. A gateway now subscribes for 2 s, and renews all its ranges at a follower with one message a second.
+That is 52 requests a second for each store in place of 1,250. The follower's apply worker publishes each command's results. Like the leader, it asks a peer only for a new
+[admission state](cross-checks.md#the-admission-state), or for a result that depends on rows. It stops only while it is overloaded as a leader, at 3,750 requests a second. The rules of the commit are unchanged.
+
+| `TestColdStepFromManyGateways`, with the short rounds below | Recovery, s |
+| --- | --- |
+| Before, with the limit and long rounds | 2.1 |
+| No subscriptions | 2.0 |
+| Results as one-way messages, on connections that the stores dial | 2.6; 2.5; 2.6 |
+| As updates on the gateway's own connection | 2.5; 2.5; and 2.4; 2.4 with long rounds |
+| **Also no subscription for a retry, or while commits take three times as long as the fastest** | 2.0; 2.0 |
+
+I blamed the handshakes and pongs of the new connections first. The cause was the subscriptions themselves: a split makes each of 432 gateways subscribe to 12 new ranges, just when the stores have a backlog.
+The updates were kept, because they need no second connection, no handler in the gateway and no check of the sender. The model charges a store only for what it receives, so it does not show the cost of sending them.
+
+**Not built:** sending all mutations through a follower, which would merge the batches of a site and so lower the leaders' requests too. Every write would then depend on two machines, of which a tenth are starved.
+
+## Short rounds
+
+With nine leaders, every voter holds its acknowledgment for its own round. `TestManyGatewaysCommitAndReadInOneRoundTrip -long` is one of four cells at full size: 156 gateways, 20,000 PUT/s and 9,000 reads a second.
+Single runs in virtual time, where a sync takes none. Envelopes and syncs are those of the cell, beside its 17,000 batches.
+
+| With subscriptions | Commit p50 / p99, ms | Read p50 / p99 | Envelopes/s | Syncs/s |
+| --- | --- | --- | --- | --- |
+| Rounds of 12 ms | 35 / 45 | 29 / 35 | 7,200 | 4,400 |
+| The same, and a subscriber's sync waits for its round | 37 / 46 | 29 / 35 | 7,000 | 900 |
+| Voters sync and acknowledge at once | 27 / 33 | 27 / 33 | 33,700 | 6,800 |
+| Rounds of 8 ms | 32 / 37 | 30 / 35 | 10,300 | 6,200 |
+| Rounds of 6 ms | 29 / 33 | 26 / 29 | 13,300 | 8,300 |
+| The same, and a subscriber's sync waits | 29 / 34 | 26 / 29 | 13,300 | 1,700 |
+| Rounds of 6 ms, and acknowledgments at once | 24 / 27 | 24 / 27 | 64,900 | 13,200 |
+| Rounds of 4 ms, which hold no output | 23 / 25 | 23 / 25 | 100,800 | 20,500 |
+| **A round of 16 requests, within 6 to 12 ms; in short ones the sync waits** | 30 / 44 | 26 / 34 | 11,800 | 2,300 |
+
+A fixed 6 ms would double the envelopes of a cluster with three gateways, where they are most of the index's cost. With 16 requests per round they are a bounded share of a store's messages.
+Aligning the stores' rounds would cost no message, but a round is only 2 ms longer than the way between sites, so a late envelope would lose a whole round. Not built.
+
+Reads were never declined. They wait for the same rounds, and 11 ms of the 44 that a GET took on separate machines are not in this model, as are 11 of the commit's 58.
