@@ -50,7 +50,7 @@ func newAdminCommand() *cobra.Command {
 	command := newCommandGroup("admin", "Inspect and operate a cluster",
 		newStatusCommand(flags), newHealthCommand(flags), newNodesCommand(flags), newDrivesCommand(flags),
 		newCapacityCommand(flags), newBucketsCommand(flags), newProgressCommand(flags), newScrubCommand(flags), newDiagnosticsCommand(flags), newTraceCommand(flags),
-		newRangesCommand(flags), newSplitCommand(flags), newSettingsCommand(flags), newKeysCommand(flags),
+		newRangesCommand(flags), newSplitCommand(flags), newSettingsCommand(flags), newKeysCommand(flags), newRolesCommand(flags),
 		newSafeToStopCommand(flags), newSafeToRemoveCommand(flags), newMaintenanceCommand(flags), newDrainCommand(flags),
 		newActivateCommand(flags), newRemoveCommand(flags), newSiteLostCommand(flags), newGrowthCommand(flags), newAttestCommand(flags),
 		newRecoverCommand(flags), newUndeleteCommand(flags), newMasterKeyCommand(flags), newTimeCommand(flags),

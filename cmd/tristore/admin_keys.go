@@ -33,7 +33,7 @@ func newKeysCommand(flags *adminFlags) *cobra.Command {
 			}
 			rows.flush()
 		},
-	}.attach(flags, &cobra.Command{Use: "list", Short: "List the access keys"})
+	}.attach(flags, &cobra.Command{Use: "list", Short: "List the access keys and roles"})
 	rotate := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
 			return adminapi.RotateKey.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0]})
@@ -42,7 +42,8 @@ func newKeysCommand(flags *adminFlags) *cobra.Command {
 	}.attach(flags, &cobra.Command{
 		Use: "rotate ACCESS_KEY", Short: "Create a key with the same rights; revoke the old one once its users have switched", Args: cobra.ExactArgs(1),
 	})
-	return newCommandGroup("keys", "Manage access keys", list, newCreateKeyCommand(flags), rotate, newRevokeKeyCommand(flags), newScopeKeyCommand(flags))
+	return newCommandGroup("keys", "Manage access keys", list, newCreateKeyCommand(flags), rotate, newRevokeKeyCommand(flags), newScopeKeyCommand(flags),
+		newRevokeSessionsCommand(flags))
 }
 
 func newRevokeKeyCommand(flags *adminFlags) *cobra.Command {
@@ -52,7 +53,7 @@ func newRevokeKeyCommand(flags *adminFlags) *cobra.Command {
 			return adminapi.RevokeKey.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0], CreatedSince: createdSince})
 		},
 		print: printKey,
-	}.attach(flags, &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a key permanently", Args: cobra.ExactArgs(1)})
+	}.attach(flags, &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a key or a role permanently, with its sessions", Args: cobra.ExactArgs(1)})
 	command.Flags().TimeVar(&createdSince, "created-since", time.Time{}, []string{time.RFC3339},
 		"also revoke every key created since this `time`, such as 2027-01-08T09:30:00Z; needs the admin certificate")
 	return command
@@ -65,6 +66,7 @@ func registerBypassFlag(command *cobra.Command, bypassesGovernance *bool) {
 func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 	var isAdmin, isAdminOnly, isReadOnlyAdmin, bypassesGovernance bool
 	var scopeTexts []string
+	var document policyFlag
 	command := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
 			scopes, err := parseScopes(scopeTexts)
@@ -72,8 +74,8 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 				return adminapi.AccessKey{}, err
 			}
 			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{
-				Owner: arguments[0], Admin: isAdmin, ReadOnlyAdmin: isReadOnlyAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0 && !isReadOnlyAdmin,
-				AdminOnly: isAdminOnly, BypassGovernance: bypassesGovernance,
+				Owner: arguments[0], Admin: isAdmin, ReadOnlyAdmin: isReadOnlyAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0 && document == "" && !isReadOnlyAdmin,
+				AdminOnly: isAdminOnly, BypassGovernance: bypassesGovernance, Policy: string(document),
 			})
 		},
 		print: printKey,
@@ -85,29 +87,34 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 	command.Flags().BoolVar(&isAdminOnly, "admin-only", false, "allow the admin API, and no S3 request")
 	command.Flags().BoolVar(&isReadOnlyAdmin, "read-only-admin", false, "allow only the dashboard and the admin commands that change nothing")
 	command.Flags().StringArrayVar(&scopeTexts, "scope", nil, "restrict the key to "+scopeSyntax+"; repeatable")
+	command.Flags().Var(&document, "policy", "restrict the key to the policy in this JSON file")
 	registerBypassFlag(command, &bypassesGovernance)
 	return command
 }
 
 func newScopeKeyCommand(flags *adminFlags) *cobra.Command {
 	var isUnrestricted, bypassesGovernance bool
+	var document policyFlag
 	command := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
 			scopes, err := parseScopes(arguments[1:])
-			if err == nil && isUnrestricted == (len(scopes) > 0) {
-				err = fmt.Errorf("expected either --unrestricted or scopes of the form %s", scopeSyntax)
+			if err == nil && document == "" && isUnrestricted == (len(scopes) > 0) {
+				err = fmt.Errorf("expected either --unrestricted, --policy or scopes of the form %s", scopeSyntax)
 			}
 			if err != nil {
 				return adminapi.AccessKey{}, err
 			}
-			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{ID: arguments[0], Scopes: scopes, Unrestricted: isUnrestricted, BypassGovernance: bypassesGovernance})
+			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{
+				ID: arguments[0], Scopes: scopes, Policy: string(document), Unrestricted: isUnrestricted, BypassGovernance: bypassesGovernance,
+			})
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
-		Use: "scope ACCESS_KEY [SCOPE...]", Short: "Replace the scopes of a key", Args: cobra.MinimumNArgs(1),
-		Long: "Replace the scopes of a key.\n\nA SCOPE is " + scopeSyntax + ".",
+		Use: "scope ACCESS_KEY [SCOPE...]", Short: "Replace the scopes or the policy of a key", Args: cobra.MinimumNArgs(1),
+		Long: "Replace the scopes or the policy of a key.\n\nA SCOPE is " + scopeSyntax + ".",
 	})
-	command.Flags().BoolVar(&isUnrestricted, "unrestricted", false, "remove all scopes")
+	command.Flags().BoolVar(&isUnrestricted, "unrestricted", false, "remove all scopes and the policy")
+	command.Flags().Var(&document, "policy", "restrict the key to the policy in this JSON file instead")
 	registerBypassFlag(command, &bypassesGovernance)
 	return command
 }
@@ -144,6 +151,10 @@ func describeRights(key adminapi.AccessKey) string {
 		return "administrator" + bypassText
 	case key.ReadOnlyAdmin:
 		return "read-only administrator"
+	case key.Trust != nil:
+		return "role for " + describeTrust(key.Trust)
+	case key.Policy != "":
+		return "a policy, which --json shows" + bypassText
 	case len(key.Scopes) == 0:
 		return "all of the owner's buckets" + bypassText
 	}

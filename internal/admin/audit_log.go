@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 )
@@ -33,6 +34,15 @@ func (s *Service) formatWithoutSecret(message any) string {
 			Replace: typed.Replace, ReplicatesVersionDeletions: typed.ReplicatesVersionDeletions, DeletionDelaySeconds: typed.DeletionDelaySeconds}
 	case adminapi.KeyRequest:
 		typed.ID = keys[typed.ID].GetId()
+		message = typed
+	case adminapi.SessionRequest:
+		typed.ID = keys[typed.ID].GetId()
+		message = typed
+	case adminapi.RoleRequest:
+		typed.Trust.AccessKeys = slices.Clone(typed.Trust.AccessKeys)
+		for index, id := range typed.Trust.AccessKeys {
+			typed.Trust.AccessKeys[index] = keys[id].GetId()
+		}
 		message = typed
 	case adminapi.ScopeRequest:
 		typed.ID = keys[typed.ID].GetId()

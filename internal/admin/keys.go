@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -24,7 +25,7 @@ const (
 	maxScopeFieldBytes = 1024
 )
 
-var ownerPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+var ownerPattern = regexp.MustCompile("^" + policy.OwnerPattern + "$")
 
 // checkKeysKnown refuses a node in whose map every key but those of administrators appears as revoked.
 func (s *Service) checkKeysKnown() error {
@@ -55,8 +56,8 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 }
 
 func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
-	if request.ID != "" || request.Secret != "" || request.Revoked {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, admin_only, read_only_admin, unrestricted, bypass_governance and scopes", errInvalid)
+	if request.ID != "" || request.Secret != "" || request.Revoked || request.Trust != nil {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, admin_only, read_only_admin, unrestricted, bypass_governance, scopes and policy", errInvalid)
 	}
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
@@ -64,7 +65,7 @@ func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (ad
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) {
 		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin || request.AdminOnly, ReadOnlyAdmin: request.ReadOnlyAdmin}
 		key.AdminOnly, key.BypassGovernance = request.AdminOnly, request.BypassGovernance
-		return key, setScopes(m, key, request.Scopes, request.Unrestricted || key.Admin)
+		return key, setRestriction(m, key, request.Scopes, request.Policy, request.Unrestricted || key.Admin)
 	})
 }
 
@@ -136,7 +137,7 @@ func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (
 			return nil, err
 		}
 		key.BypassGovernance = request.BypassGovernance
-		if err := setScopes(m, key, request.Scopes, request.Unrestricted); err != nil {
+		if err := setRestriction(m, key, request.Scopes, request.Policy, request.Unrestricted); err != nil {
 			return nil, err
 		}
 		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, checkGrant(ctx, m, key)
@@ -155,7 +156,10 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 		if state.CountActiveKeys(m) >= state.MaxActiveKeys {
 			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, state.MaxActiveKeys)
 		}
-		key.WrappedSecret, key.SecretDigest = nil, nil
+		if key.Role != nil {
+			return nil, fmt.Errorf("%w: %s is a role, which has no secret to rotate", errInvalid, key.Id)
+		}
+		key.WrappedSecret, key.SecretDigest, key.RevokedSubjects = nil, nil, nil
 		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
 		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, checkGrant(ctx, m, key)
 	})
@@ -169,6 +173,36 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 		return nil, fmt.Errorf("active access key with that ID: %w", errNotFound)
 	}
 	return m.AccessKeys[id].CloneVT(), nil
+}
+
+// setRestriction gives key either scopes or a policy document.
+func setRestriction(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope, document string, isUnrestricted bool) error {
+	if key.Role != nil {
+		return fmt.Errorf("%w: %s is a role; change it with 'tristore admin roles put'", errInvalid, key.Id)
+	}
+	if key.Policy = document; document == "" {
+		return setScopes(m, key, scopes, isUnrestricted)
+	}
+	if key.Admin || key.ReadOnlyAdmin || isUnrestricted || len(scopes) > 0 {
+		return fmt.Errorf("%w: a key with a policy is no administrator's, is not unrestricted, and has no scopes", errInvalid)
+	}
+	key.Scopes = nil
+	return checkPolicy(m, key)
+}
+
+// checkPolicy returns nil if every gateway will enforce the policy of key.
+func checkPolicy(m *cluster.Map, key *clusterpb.AccessKey) error {
+	if _, err := policy.CompileKey(key); err != nil {
+		return fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return checkPolicySupport(m)
+}
+
+func checkPolicySupport(m *cluster.Map) error {
+	if !m.Supports(release.Policies) {
+		return fmt.Errorf("%w: policies, sessions and anonymous reads need cluster version %d, and the cluster is at %d", errRefused, release.Policies, m.ClusterVersion())
+	}
+	return nil
 }
 
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
@@ -226,8 +260,11 @@ func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
 		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, ReadOnlyAdmin: key.GetReadOnlyAdmin(),
-		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin() && !key.GetAdminOnly() && !key.GetRevoked(),
-		AdminOnly:    key.GetAdminOnly(), BypassGovernance: key.GetBypassGovernance(),
+		Unrestricted: len(key.GetScopes()) == 0 && key.GetPolicy() == "" && !key.GetReadOnlyAdmin() && !key.GetAdminOnly() && !key.GetRevoked(),
+		AdminOnly:    key.GetAdminOnly(), BypassGovernance: key.GetBypassGovernance(), Policy: key.GetPolicy(),
+	}
+	if role := key.GetRole(); role != nil {
+		described.Trust = &adminapi.Trust{AccessKeys: role.TrustedKeyIds, OIDCIssuer: role.OidcIssuer, OIDCAudience: role.OidcAudience}
 	}
 	for _, scope := range key.GetScopes() {
 		described.Scopes = append(described.Scopes, adminapi.Scope{

@@ -138,6 +138,8 @@ func (s *Service) Handler() http.Handler {
 	addRoute(routes, adminapi.RotateKey, requestTimeout, s.rotateKey)
 	addRoute(routes, adminapi.RevokeKey, requestTimeout, s.revokeKey)
 	addRoute(routes, adminapi.ScopeKey, requestTimeout, s.scopeKey)
+	addRoute(routes, adminapi.PutRole, requestTimeout, s.putRole)
+	addRoute(routes, adminapi.RevokeSessions, requestTimeout, s.revokeSessions)
 	// A browser repeats basic credentials on requests that another site triggers.
 	return http.NewCrossOriginProtection().Handler(routes.mux)
 }

@@ -19,6 +19,7 @@ func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.S
 }
 
 func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings) (adminapi.Settings, error) {
+	withdrawsRights := false
 	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		for name, value := range request.Values {
@@ -29,8 +30,15 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
+		if err := checkPolicySupport(m); err != nil && header.Settings.AllowAnonymousReads {
+			return nil, err
+		}
+		withdrawsRights = withdrawsRights || m.Settings().AllowAnonymousReads && !header.Settings.AllowAnonymousReads
 		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
 	})
+	if withdrawsRights {
+		err = s.confirmWithdrawal(ctx, err)
+	}
 	return describeSettings(s.Control.Map()), err
 }
 

@@ -58,6 +58,9 @@ func RemoveSecrets(update *clusterpb.MapUpdate) {
 	}
 }
 
+// CanSign reports whether the row key is an access key, whose secret signs requests.
+func CanSign(key *clusterpb.AccessKey) bool { return key.Role == nil && key.Destination == nil }
+
 // MatchesSecret reports, in constant time, whether secret is that of key. It also works after RemoveSecrets.
 func MatchesSecret(key *clusterpb.AccessKey, secret string) bool {
 	digest := sha256.Sum256([]byte(secret))

@@ -192,6 +192,7 @@ func (n *Node) startGateway() error {
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
+		ConfirmArchive: n.Control.ConfirmArchive, IdentityClient: destination.NewHTTPClient(n.environment.DialExternal),
 	}
 	if n.cluster.S3.Domain != "" {
 		options.Domains = []string{n.cluster.S3.Domain}

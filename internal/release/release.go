@@ -114,6 +114,9 @@ const OverdueWork = Release050
 // SkippedShards adds the acknowledged prefixes of the slots that a writer has skipped.
 const SkippedShards = Release050
 
+// Policies adds the policies of buckets and access keys, the public access block, roles, sessions and allow_anonymous_reads.
+const Policies = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

@@ -160,7 +160,7 @@ func TestLossOfTheRightToReadAppliesToARequestInProgress(t *testing.T) {
 		r := newRequest(newHandler(Options{Source: source}), httptest.NewRecorder(), httpRequest)
 		err := errors.Join(r.route(), r.admit())
 		if err == nil && test.name == "X-Amz-Copy-Source" {
-			_, err = r.authorizeCopySource()
+			_, _, err = r.authorizeCopySource()
 		}
 		if err != nil {
 			t.Fatalf("%s: %v", test.name, err)

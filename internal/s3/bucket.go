@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const (
@@ -39,8 +40,13 @@ func (r *request) createBucket() error {
 	if err != nil {
 		return err
 	}
-	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
-		return errOutOfScope
+	if err := r.checkAction(nil, "", policy.CreateBucket); err != nil {
+		return err
+	}
+	if len(requested.Tags) > 0 {
+		if err := r.checkAction(nil, "", policy.PutBucketTagging); err != nil {
+			return err
+		}
 	}
 	if err := r.addRequestedObjectLock(requested); err != nil {
 		return err
@@ -145,10 +151,10 @@ func (r *request) deleteBucket() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
-	if err := r.checkScopedBucketDeletion(); err != nil {
+	if err := r.checkRestrictedBucketDeletion(); err != nil {
 		return err
 	}
-	err := r.store.DeleteBucketIf(r.ctx, r.bucket.Id, r.checkScopedBucketDeletion)
+	err := r.store.DeleteBucketIf(r.ctx, r.bucket.Id, r.checkRestrictedBucketDeletion)
 	r.logDeletion("", err)
 	if err != nil {
 		return err
@@ -156,16 +162,20 @@ func (r *request) deleteBucket() error {
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-// checkScopedBucketDeletion keeps a key with scopes from removing, with the bucket, settings that it cannot change.
-func (r *request) checkScopedBucketDeletion() error {
-	if !isScoped(r.accessKey) {
+// checkRestrictedBucketDeletion keeps a principal from removing, with the bucket, settings that it cannot change.
+func (r *request) checkRestrictedBucketDeletion() error {
+	if r.principal.KeyPolicy == nil && r.claims == nil && r.bucket.Access.GetPolicy() == "" {
 		return nil
 	}
 	if err := r.refreshMap(); err != nil {
 		return err
 	}
-	if bucket := r.clusterMap.Buckets[r.bucket.Id]; bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF || len(bucket.GetLifecycleRules()) > 0 {
-		return errAccessDenied.withMessage("A key with scopes cannot delete a bucket that has versioning or lifecycle rules.")
+	bucket := r.clusterMap.Buckets[r.bucket.Id]
+	if bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF && !r.allows(bucket, "", policy.PutBucketVersioning) ||
+		len(bucket.GetLifecycleRules()) > 0 && !r.allows(bucket, "", policy.PutLifecycleConfiguration) ||
+		bucket.GetAccess().GetPolicy() != "" && !r.allows(bucket, "", policy.DeleteBucketPolicy) ||
+		bucket.GetAccess().GetPublicAccessBlock() != nil && !r.allows(bucket, "", policy.PutBucketPublicAccessBlock) {
+		return errAccessDenied.withMessage("Deleting a bucket requires the right to change its versioning, lifecycle rules, policy and public access block, if it has them. No scope has it.")
 	}
 	return nil
 }
@@ -195,6 +205,9 @@ func (r *request) listBuckets() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
+	if err := r.checkAction(nil, "", policy.ListAllMyBuckets); err != nil {
+		return err
+	}
 	prefix := r.query.Get("prefix")
 	buckets := r.findVisibleBuckets(prefix, startAfter)
 	page := buckets[:min(limit, len(buckets))]
@@ -220,7 +233,7 @@ func (r *request) listBuckets() error {
 	return r.writeXML(http.StatusOK, document)
 }
 
-// findVisibleBuckets returns, in name order, the owner's buckets that a scope of the access key covers.
+// findVisibleBuckets returns, in name order, the owner's buckets, without those that no scope of the access key covers.
 func (r *request) findVisibleBuckets(prefix, startAfter string) []*clusterpb.Bucket {
 	if region := r.query.Get("bucket-region"); region != "" && region != r.region {
 		return nil
@@ -228,7 +241,7 @@ func (r *request) findVisibleBuckets(prefix, startAfter string) []*clusterpb.Buc
 	var buckets []*clusterpb.Bucket
 	for _, bucket := range r.clusterMap.Buckets {
 		if bucket.State != clusterpb.Bucket_DELETED && bucket.Owner == r.accessKey.Owner && bucket.Name > startAfter &&
-			strings.HasPrefix(bucket.Name, prefix) && allowsAnyKey(r.accessKey, bucket.Name, permissionAny) {
+			strings.HasPrefix(bucket.Name, prefix) && r.isBucketInScope(bucket) {
 			buckets = append(buckets, bucket)
 		}
 	}

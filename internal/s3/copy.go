@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 // maxCopyAttempts bounds the repetitions of a copy whose source is replaced while it runs.
@@ -117,6 +118,9 @@ func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Met
 	case r.getHeader("X-Amz-Tagging") != "":
 		err = errInvalidRequest.withMessage("x-amz-tagging on a copy requires x-amz-tagging-directive: REPLACE.")
 	}
+	if err == nil {
+		err = r.requireTaggingRight(metadata.Tags)
+	}
 	if err == nil { // A copy does not inherit the lock of its source.
 		metadata.Lock, err = r.parseLockHeaders(r.http.Header)
 	}
@@ -160,17 +164,24 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	if r.http.ContentLength > 0 {
 		return nil, address, errInvalidRequest.withMessage("A request with x-amz-copy-source cannot have a body.")
 	}
-	if address, err = r.authorizeCopySource(); err != nil {
+	bucket, address, err := r.authorizeCopySource()
+	if err != nil {
 		return nil, address, err
 	}
-	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
+	if err := r.checkExpectedOwner(bucket, r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
 		return nil, address, err
 	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
+		err = r.hideAbsence(bucket, address.Key, err)
 		if _, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && address.VersionID != "" {
 			return nil, address, errInvalidRequest.withMessage("The source version %s is a delete marker.", address.VersionID)
 		}
 		return nil, address, translateAbsentVersion(err, address)
+	}
+	if len(source.Metadata.Tags) > 0 && !r.query.Has("uploadId") && !r.replacesTags() {
+		if err := r.requireAction(bucket, address.Key, selectAction(policy.GetObjectTagging, address.VersionID), nil); err != nil {
+			return nil, address, err
+		}
 	}
 	delete(r.writer.Header(), "x-amz-copy-source-version-id") // An earlier attempt may have had another source.
 	if source.VersionID != object.NullVersionID || address.VersionID != "" {
@@ -182,20 +193,22 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	return source, address, nil
 }
 
-func (r *request) authorizeCopySource() (address object.Address, err error) {
+func (r *request) authorizeCopySource() (bucket *clusterpb.Bucket, address object.Address, err error) {
 	bucketName, key, versionID, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
 	if err != nil {
-		return address, err
+		return nil, address, err
 	}
+	action := selectAction(policy.GetObject, versionID)
 	err = r.checkWithFreshMap(func() error {
-		bucket, err := r.findOwnedBucket(bucketName)
-		address = object.Address{BucketID: bucket.GetId(), Key: key, VersionID: versionID}
-		return err
+		if bucket = r.clusterMap.FindBucket(bucketName); bucket == nil {
+			return errNoSuchBucket
+		}
+		return r.checkAction(bucket, key, action)
 	})
 	if err != nil {
-		return address, err
+		return nil, address, err
 	}
-	return address, r.requirePermission(bucketName, key, permissionRead, errOutOfScope)
+	return bucket, object.Address{BucketID: bucket.Id, Key: key, VersionID: versionID}, r.requireAction(bucket, key, action, nil)
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {

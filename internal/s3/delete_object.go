@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 func (r *request) deleteObject() error {
@@ -35,10 +35,10 @@ func (r *request) deleteObject() error {
 // deleteAddress returns the ID of the delete marker that it added or removed, or "".
 func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
 	switch {
-	case address.VersionID != "" && allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionVersions):
+	case address.VersionID != "" && r.allows(r.bucket, address.Key, policy.DeleteObjectVersion):
 		conditions.BypassesGovernance = r.bypassesGovernance(address.Key)
-	case !allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionWrite):
-		return "", errOutOfScope
+	case !r.allows(r.bucket, address.Key, policy.DeleteObject):
+		return "", r.checkAction(r.bucket, address.Key, policy.DeleteObject)
 	case address.VersionID == "":
 	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
 		return "", r.deleteUnversioned(address, conditions)
@@ -51,14 +51,23 @@ func (r *request) deleteAddress(address object.Address, conditions object.Condit
 
 // deleteUnversioned deletes the null version only if the range confirms that the bucket has no other versions.
 func (r *request) deleteUnversioned(address object.Address, conditions object.Conditions) error {
-	switch err := r.store.DeleteUnversioned(r.ctx, address, conditions); {
-	case !errors.Is(err, object.ErrBucketVersioned):
-		return err
-	case isScoped(r.accessKey):
+	err := r.store.DeleteUnversioned(r.ctx, address, conditions)
+	if errors.Is(err, object.ErrBucketVersioned) {
 		return errVersionOutOfScope
-	default:
-		return flow.ErrConcurrentChange
 	}
+	return err
+}
+
+// checkDeletion precedes the conditions of a deletion. The null version of a bucket without versioning is the object itself.
+func (r *request) checkDeletion(key, versionID string) error {
+	if versionID != "" && r.allows(r.bucket, key, policy.DeleteObjectVersion) {
+		return nil
+	}
+	err := r.checkAction(r.bucket, key, policy.DeleteObject)
+	if err == nil && versionID != "" && versionID != object.NullVersionID {
+		return errVersionOutOfScope
+	}
+	return err
 }
 
 func (r *request) logObjectDeletion(key, versionID, markerID string, err error) {
@@ -170,7 +179,7 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 // isPlainDeletion reports whether entry has only a key, which the request may delete.
 func (r *request) isPlainDeletion(entry *deleteEntry) bool {
 	return !slices.ContainsFunc([]string{"VersionId", "ETag", "Size", "LastModifiedTime"}, entry.fields.hasChild) &&
-		validateKey(entry.key) == nil && allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite)
+		validateKey(entry.key) == nil && r.allows(r.bucket, entry.key, policy.DeleteObject)
 }
 
 func estimateDeleteResponse(entries []deleteEntry) (size int) {
@@ -185,12 +194,12 @@ func (r *request) deleteEntry(entry *deleteEntry) (err error) {
 		return err
 	}
 	etag := unquoteETag(entry.fields.getText("ETag"))
-	switch {
+	switch refusal := r.checkDeletion(entry.key, entry.fields.getText("VersionId")); {
 	case entry.fields.hasChild("Size") || entry.fields.hasChild("LastModifiedTime"):
 		return errNotImplemented.withMessage("The conditions Size and LastModifiedTime are not supported.")
-	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, r.operation.permissions):
-		return errOutOfScope
-	case preconditions{ifMatch: etag}.revealsObject() && !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionRead):
+	case refusal != nil:
+		return refusal
+	case preconditions{ifMatch: etag}.revealsObject() && !r.allows(r.bucket, entry.key, policy.GetObject):
 		return errConditionOutOfScope
 	case etag == "" && entry.fields.hasChild("ETag"):
 		return errPreconditionFailed

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/session"
 )
 
 // apiError is an S3 error response.
@@ -29,70 +30,75 @@ func (e *apiError) withMessage(format string, arguments ...any) *apiError {
 }
 
 var (
-	errAccessDenied           = &apiError{403, "AccessDenied", "Access denied."}
-	errOutOfScope             = &apiError{403, "AccessDenied", "No scope of the access key permits this request."}
-	errConditionOutOfScope    = &apiError{403, "AccessDenied", "A condition on an ETag or a date requires a scope that can read the key."}
-	errScopedKey              = &apiError{403, "AccessDenied", "Changing versioning, lifecycle rules or object lock requires an access key without scopes."}
-	errVersionOutOfScope      = &apiError{403, "AccessDenied", "Deleting or tagging a version by its ID requires a scope with the right to delete versions."}
-	errLockOutOfScope         = &apiError{403, "AccessDenied", "Setting a retention or a legal hold requires a scope with the right to lock."}
-	errLocked                 = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version."}
-	errBypassDenied           = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version, and the access key has no right to bypass governance retention."}
-	errCORSForbidden          = &apiError{403, "AccessForbidden", "No CORS rule of the bucket permits this origin, method and set of headers."}
-	errMalformedAuthorization = &apiError{400, "AuthorizationHeaderMalformed", ""}
-	errMalformedPresignedURL  = &apiError{400, "AuthorizationQueryParametersError", ""}
-	errBadDigest              = &apiError{400, "BadDigest", "The body does not match Content-MD5."}
-	errBadRequest             = &apiError{400, "BadRequest", ""}
-	errBucketAlreadyExists    = &apiError{409, "BucketAlreadyExists", "Another owner has a bucket with this name."}
-	errBucketAlreadyOwned     = &apiError{409, "BucketAlreadyOwnedByYou", "You already own this bucket, and it has other tags. Change them with PutBucketTagging."}
-	errBucketNotEmpty         = &apiError{409, "BucketNotEmpty", "The bucket has objects, noncurrent versions or delete markers. ListObjectVersions shows them."}
-	errConditionalConflict    = &apiError{409, "ConditionalRequestConflict", "The object changed during the request. Send the request again."}
-	errEntityTooLarge         = &apiError{400, "EntityTooLarge", "The upload exceeds the size limit: 5 GiB for a request, 256 GiB for an object."}
-	errEntityTooSmall         = &apiError{400, "EntityTooSmall", "A part other than the last is smaller than 5 MiB."}
-	errIncompleteBody         = &apiError{400, "IncompleteBody", "The length of the body differs from its declared length."}
-	errInternal               = &apiError{500, "InternalError", "The request failed, and a write may have taken effect. Send the request again."}
-	errInvalidAccessKeyID     = &apiError{403, "InvalidAccessKeyId", "The access key does not exist or was revoked."}
-	errInvalidArgument        = &apiError{400, "InvalidArgument", ""}
-	errInvalidBucketName      = &apiError{400, "InvalidBucketName", "A bucket name has 3 to 63 lower-case letters, digits, hyphens and dots, each label starts and ends with a letter or digit, and it is not an IP address."}
-	errInvalidBucketState     = &apiError{409, "InvalidBucketState", "Object lock requires that versioning is enabled, and stays enabled."}
-	errInvalidDigest          = &apiError{400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes."}
-	errInvalidLocation        = &apiError{400, "InvalidLocationConstraint", ""}
-	errInvalidPart            = &apiError{400, "InvalidPart", "A listed part was not uploaded, or has another ETag or checksum."}
-	errInvalidPartOrder       = &apiError{400, "InvalidPartOrder", "The parts are not in ascending order of part number."}
-	errInvalidPolicy          = &apiError{400, "InvalidPolicyDocument", ""}
-	errInvalidRange           = &apiError{416, "InvalidRange", "The range is outside the object."}
-	errInvalidRequest         = &apiError{400, "InvalidRequest", ""}
-	errInvalidRetentionPeriod = &apiError{400, "InvalidRetentionPeriod", ""}
-	errInvalidStorageClass    = &apiError{400, "InvalidStorageClass", ""}
-	errInvalidTag             = &apiError{400, "InvalidTag", ""}
-	errInvalidURI             = &apiError{400, "InvalidURI", ""}
-	errKeyTooLong             = &apiError{400, "KeyTooLongError", ""}
-	errMalformedForm          = &apiError{400, "MalformedPOSTRequest", ""}
-	errMalformedTrailer       = &apiError{400, "MalformedTrailerError", ""}
-	errMalformedXML           = &apiError{400, "MalformedXML", ""}
-	errMessageTooLong         = &apiError{400, "MaxMessageLengthExceeded", ""}
-	errFormFieldsTooLarge     = &apiError{400, "MaxPostPreDataLengthExceededError", ""}
-	errMetadataTooLarge       = &apiError{400, "MetadataTooLarge", ""}
-	errMethodNotAllowed       = &apiError{405, "MethodNotAllowed", "The method is not allowed on this resource."}
-	errMissingContentLength   = &apiError{411, "MissingContentLength", "The request requires Content-Length or Transfer-Encoding: chunked."}
-	errNoSuchBucket           = &apiError{404, "NoSuchBucket", "The bucket does not exist."}
-	errNoSuchCORS             = &apiError{404, "NoSuchCORSConfiguration", "The bucket has no CORS configuration."}
-	errNoSuchKey              = &apiError{404, "NoSuchKey", "The key does not exist."}
-	errNoSuchLifecycle        = &apiError{404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."}
-	errNoSuchLock             = &apiError{404, "NoSuchObjectLockConfiguration", ""}
-	errNoBucketLock           = &apiError{404, "ObjectLockConfigurationNotFoundError", "The bucket has no object lock configuration."}
-	errNoBucketEncryption     = &apiError{404, "ServerSideEncryptionConfigurationNotFoundError", "The cluster does not encrypt yet, because it has no master key."}
-	errNoSuchTagSet           = &apiError{404, "NoSuchTagSet", "The bucket has no tags."}
-	errNoSuchVersion          = &apiError{404, "NoSuchVersion", "The key has no object with this version ID."}
-	errNoSuchUpload           = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}
-	errNotImplemented         = &apiError{501, "NotImplemented", ""}
-	errPreconditionFailed     = &apiError{412, "PreconditionFailed", "A precondition of the request does not hold."}
-	errHeadersTooLarge        = &apiError{400, "RequestHeaderSectionTooLarge", ""}
-	errRequestTimeout         = &apiError{400, "RequestTimeout", "The client sent the body too slowly."}
-	errClockSkew              = &apiError{403, "RequestTimeTooSkewed", ""}
-	errSignatureMismatch      = &apiError{403, "SignatureDoesNotMatch", ""}
-	errSlowDown               = &apiError{503, "SlowDown", ""}
-	errTooManyBuckets         = &apiError{400, "TooManyBuckets", "The cluster has reached its limit on the number of buckets or on the total size of their configurations."}
-	errPayloadHashMismatch    = &apiError{400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256."}
+	errAccessDenied            = &apiError{403, "AccessDenied", "Access denied."}
+	errConditionOutOfScope     = &apiError{403, "AccessDenied", "A condition on an ETag or a date requires the right to read the key."}
+	errScopedKey               = &apiError{403, "AccessDenied", "A bucket with object lock requires the rights to change versioning and object lock. No scope has them."}
+	errVersionOutOfScope       = &apiError{403, "AccessDenied", "Deleting or tagging a version by its ID requires the right to do that: v in a scope, or the action for versions in a policy."}
+	errLockOutOfScope          = &apiError{403, "AccessDenied", "Setting a retention or a legal hold requires the right to lock: l in a scope, or s3:PutObjectRetention or s3:PutObjectLegalHold."}
+	errLocked                  = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version."}
+	errBypassDenied            = &apiError{403, "AccessDenied", "A retention or a legal hold protects the version, and the access key has no right to bypass governance retention."}
+	errCORSForbidden           = &apiError{403, "AccessForbidden", "No CORS rule of the bucket permits this origin, method and set of headers."}
+	errMalformedAuthorization  = &apiError{400, "AuthorizationHeaderMalformed", ""}
+	errMalformedPresignedURL   = &apiError{400, "AuthorizationQueryParametersError", ""}
+	errBadDigest               = &apiError{400, "BadDigest", "The body does not match Content-MD5."}
+	errBadRequest              = &apiError{400, "BadRequest", ""}
+	errBucketAlreadyExists     = &apiError{409, "BucketAlreadyExists", "Another owner has a bucket with this name."}
+	errBucketAlreadyOwned      = &apiError{409, "BucketAlreadyOwnedByYou", "You already own this bucket, and it has other tags. Change them with PutBucketTagging."}
+	errBucketNotEmpty          = &apiError{409, "BucketNotEmpty", "The bucket has objects, noncurrent versions or delete markers. ListObjectVersions shows them."}
+	errConditionalConflict     = &apiError{409, "ConditionalRequestConflict", "The object changed during the request. Send the request again."}
+	errEntityTooLarge          = &apiError{400, "EntityTooLarge", "The upload exceeds the size limit: 5 GiB for a request, 256 GiB for an object."}
+	errEntityTooSmall          = &apiError{400, "EntityTooSmall", "A part other than the last is smaller than 5 MiB."}
+	errIncompleteBody          = &apiError{400, "IncompleteBody", "The length of the body differs from its declared length."}
+	errInternal                = &apiError{500, "InternalError", "The request failed, and a write may have taken effect. Send the request again."}
+	errInvalidAccessKeyID      = &apiError{403, "InvalidAccessKeyId", "The access key does not exist or was revoked."}
+	errInvalidArgument         = &apiError{400, "InvalidArgument", ""}
+	errInvalidBucketName       = &apiError{400, "InvalidBucketName", "A bucket name has 3 to 63 lower-case letters, digits, hyphens and dots, each label starts and ends with a letter or digit, and it is not an IP address."}
+	errInvalidBucketState      = &apiError{409, "InvalidBucketState", "Object lock requires that versioning is enabled."}
+	errInvalidDigest           = &apiError{400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes."}
+	errInvalidLocation         = &apiError{400, "InvalidLocationConstraint", ""}
+	errInvalidPart             = &apiError{400, "InvalidPart", "A listed part was not uploaded, or has another ETag or checksum."}
+	errInvalidPartOrder        = &apiError{400, "InvalidPartOrder", "The parts are not in ascending order of part number."}
+	errInvalidPolicy           = &apiError{400, "InvalidPolicyDocument", ""}
+	errInvalidRange            = &apiError{416, "InvalidRange", "The range is outside the object."}
+	errInvalidRequest          = &apiError{400, "InvalidRequest", ""}
+	errInvalidRetentionPeriod  = &apiError{400, "InvalidRetentionPeriod", ""}
+	errInvalidStorageClass     = &apiError{400, "InvalidStorageClass", ""}
+	errInvalidTag              = &apiError{400, "InvalidTag", ""}
+	errInvalidURI              = &apiError{400, "InvalidURI", ""}
+	errKeyTooLong              = &apiError{400, "KeyTooLongError", ""}
+	errExpiredToken            = &apiError{400, "ExpiredToken", ""}
+	errInvalidToken            = &apiError{400, "InvalidToken", ""}
+	errMalformedPolicy         = &apiError{400, "MalformedPolicy", ""}
+	errNoSuchBucketPolicy      = &apiError{404, "NoSuchBucketPolicy", "The bucket has no policy."}
+	errNoSuchPublicAccessBlock = &apiError{404, "NoSuchPublicAccessBlockConfiguration", "The bucket has no public access block."}
+	errNoOwnershipControls     = &apiError{404, "OwnershipControlsNotFoundError", "The bucket has no ownership controls."}
+	errMalformedForm           = &apiError{400, "MalformedPOSTRequest", ""}
+	errMalformedTrailer        = &apiError{400, "MalformedTrailerError", ""}
+	errMalformedXML            = &apiError{400, "MalformedXML", ""}
+	errMessageTooLong          = &apiError{400, "MaxMessageLengthExceeded", ""}
+	errFormFieldsTooLarge      = &apiError{400, "MaxPostPreDataLengthExceededError", ""}
+	errMetadataTooLarge        = &apiError{400, "MetadataTooLarge", ""}
+	errMethodNotAllowed        = &apiError{405, "MethodNotAllowed", "The method is not allowed on this resource."}
+	errMissingContentLength    = &apiError{411, "MissingContentLength", "The request requires Content-Length or Transfer-Encoding: chunked."}
+	errNoSuchBucket            = &apiError{404, "NoSuchBucket", "The bucket does not exist."}
+	errNoSuchCORS              = &apiError{404, "NoSuchCORSConfiguration", "The bucket has no CORS configuration."}
+	errNoSuchKey               = &apiError{404, "NoSuchKey", "The key does not exist."}
+	errNoSuchLifecycle         = &apiError{404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."}
+	errNoSuchLock              = &apiError{404, "NoSuchObjectLockConfiguration", ""}
+	errNoBucketLock            = &apiError{404, "ObjectLockConfigurationNotFoundError", "The bucket has no object lock configuration."}
+	errNoBucketEncryption      = &apiError{404, "ServerSideEncryptionConfigurationNotFoundError", "The cluster does not encrypt yet, because it has no master key."}
+	errNoSuchTagSet            = &apiError{404, "NoSuchTagSet", "The bucket has no tags."}
+	errNoSuchVersion           = &apiError{404, "NoSuchVersion", "The key has no object with this version ID."}
+	errNoSuchUpload            = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}
+	errNotImplemented          = &apiError{501, "NotImplemented", ""}
+	errPreconditionFailed      = &apiError{412, "PreconditionFailed", "A precondition of the request does not hold."}
+	errHeadersTooLarge         = &apiError{400, "RequestHeaderSectionTooLarge", ""}
+	errRequestTimeout          = &apiError{400, "RequestTimeout", "The client sent the body too slowly."}
+	errClockSkew               = &apiError{403, "RequestTimeTooSkewed", ""}
+	errSignatureMismatch       = &apiError{403, "SignatureDoesNotMatch", ""}
+	errSlowDown                = &apiError{503, "SlowDown", ""}
+	errTooManyBuckets          = &apiError{400, "TooManyBuckets", "The cluster has reached its limit on the number of buckets or on the total size of their configurations."}
+	errPayloadHashMismatch     = &apiError{400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256."}
 )
 
 // errorTranslations maps errors of other packages. A response without a message takes the cause's text.
@@ -120,6 +126,12 @@ var errorTranslations = [...]struct {
 	{cluster.ErrObjectLockConflict, errInvalidBucketState},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},
+	{session.ErrExpired, errExpiredToken},
+	{session.ErrInvalidToken, errInvalidToken},
+	{session.ErrRevoked, errInvalidAccessKeyID.withMessage("")},
+	{session.ErrInvalidIdentity, errInvalidIdentity},
+	{session.ErrExpiredIdentity, errExpiredIdentity},
+	{session.ErrProviderUnavailable, errProviderUnavailable},
 	{sigv4.ErrAnonymous, errAccessDenied.withMessage("")},
 	{sigv4.ErrMissingDate, errAccessDenied.withMessage("")},
 	{sigv4.ErrExpired, errAccessDenied.withMessage("")},
@@ -196,6 +208,10 @@ func (r *request) writeError(err error) {
 		r.setHeader("Retry-After", "1")
 	}
 	r.metrics.countRefusal(err)
+	if r.isSTSRequest() {
+		r.writeSTSError(response)
+		return
+	}
 	document := newXMLDocumentWithoutNamespace("Error")
 	document.addText("Code", response.code)
 	document.addText("Message", response.message)

@@ -200,7 +200,7 @@ func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err e
 	if err := validateKey(fields["key"]); err != nil {
 		return nil, err
 	}
-	r.key, fields["bucket"] = fields["key"], r.bucketName
+	r.key, fields["bucket"], r.formFields = fields["key"], r.bucketName, fields
 	err = r.checkAccess(func(secretKey string) error {
 		return r.verifier.VerifyPolicy(&r.authorization, fields["policy"], secretKey)
 	})

@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/session"
 	"github.com/tristore/tristore/internal/trace"
 )
 
@@ -34,13 +36,18 @@ type handler struct {
 	readCPU, writeCPU *flow.CPULimiter
 	recorder          *trace.Recorder
 
-	checkAuthority func() error
-	isTimeKnown    func() bool
-	listSiteTimes  func() []time.Time
-	verifier       sigv4.Verifier
-	corsCache      corsCache
-	memory         documentMemory
-	lastRequestID  atomic.Uint64
+	checkAuthority  func() error
+	isTimeKnown     func() bool
+	listSiteTimes   func() []time.Time
+	verifier        sigv4.Verifier
+	corsCache       corsCache
+	keyPolicies     policyCache[clusterpb.AccessKey]
+	bucketPolicies  policyCache[clusterpb.BucketAccess]
+	sessionPolicies sessionPolicyCache
+	identities      session.IdentityVerifier
+	confirmArchive  func(context.Context) error
+	memory          documentMemory
+	lastRequestID   atomic.Uint64
 
 	lastConfigurationFailure atomic.Pointer[time.Time] // See findConfiguredBucket.
 }
@@ -63,6 +70,10 @@ func newHandler(options Options) *handler {
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
 	h.checkAuthority, h.isTimeKnown, h.listSiteTimes = options.CheckAuthority, options.IsTimeKnown, options.ListSiteTimes
+	h.confirmArchive, h.identities.Client = options.ConfirmArchive, options.IdentityClient
+	h.identities.OnFetchError = func(providerURL string, err error) {
+		h.logger.Warn("fetch the keys of an identity provider", "oidc_issuer", providerURL, "error", err)
+	}
 	if h.now == nil {
 		h.now = time.Now
 	}

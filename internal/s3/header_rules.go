@@ -36,6 +36,7 @@ var (
 		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
 		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
 		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold", "PutBucketEncryption",
+		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls", "PutBucketAcl", "PutObjectAcl",
 	}
 	creations    = []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}
 	conditionals = slices.Concat(objectReads, []string{"PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"})
@@ -84,6 +85,8 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	bypassHeader:      {values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
 	bucketLockHeader:  {operations: []string{"CreateBucket"}, values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
 
+	"X-Amz-Confirm-Remove-Self-Bucket-Access": {operations: []string{"PutBucketPolicy"}, values: []string{"false"}, allowsEmpty: true},
+
 	"X-Amz-Expected-Bucket-Owner":     {},
 	"X-Amz-Website-Redirect-Location": {allowsEmpty: true},
 	"X-Amz-Object-Attributes":         {operations: []string{"GetObjectAttributes"}, isList: true},
@@ -96,7 +99,7 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Acl":                         {values: []string{"private", "public-read", "bucket-owner-read", "bucket-owner-full-control"}, allowsEmpty: true},
 	"X-Amz-Storage-Class":               {values: []string{storageClass}, errValue: errInvalidStorageClass, allowsEmpty: true},
 	"X-Amz-Bucket-Namespace":            {values: []string{"global"}, allowsEmpty: true},
-	"X-Amz-Object-Ownership":            {values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}, allowsEmpty: true},
+	"X-Amz-Object-Ownership":            {values: ownershipValues, allowsEmpty: true},
 	"X-Amz-Object-Annotation-Directive": {allowsEmpty: true},
 
 	// minio-go repeats the header in the completion of a multipart upload.

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const (
@@ -74,8 +75,13 @@ func (r *request) parseLockHeaders(header http.Header) (*object.Lock, error) {
 	if modeText == "" && dateText == "" && holdText == "" {
 		return nil, nil
 	}
-	if err := r.requirePermission(r.bucketName, r.key, permissionLock, errLockOutOfScope); err != nil {
-		return nil, err
+	for action, isUsed := range map[policy.Action]bool{policy.PutObjectRetention: modeText+dateText != "", policy.PutObjectLegalHold: holdText != ""} {
+		if !isUsed {
+			continue
+		}
+		if err := r.requireAction(r.bucket, r.key, action, errLockOutOfScope); err != nil {
+			return nil, err
+		}
 	}
 	lock, err := r.parseRetention(modeText, dateText, errInvalidArgument)
 	if err == nil && holdText != "" {
@@ -89,11 +95,11 @@ func (r *request) parseLockHeaders(header http.Header) (*object.Lock, error) {
 }
 
 func (r *request) setLockHeaders(lock *object.Lock) {
-	if lock.GetMode() != clusterpb.RetentionMode_RETENTION_NONE {
+	if lock.GetMode() != clusterpb.RetentionMode_RETENTION_NONE && r.allows(r.bucket, r.key, policy.GetObjectRetention) {
 		r.setHeader("x-amz-object-lock-mode", retentionModeNames[lock.Mode])
 		r.setHeader("x-amz-object-lock-retain-until-date", time.UnixMilli(lock.RetainUntil.GetTimeMs()).UTC().Format(time.RFC3339Nano))
 	}
-	if lock != nil && lock.LegalHold != nil {
+	if lock != nil && lock.LegalHold != nil && r.allows(r.bucket, r.key, policy.GetObjectLegalHold) {
 		r.setHeader("x-amz-object-lock-legal-hold", legalHoldNames[*lock.LegalHold])
 	}
 }
@@ -102,7 +108,7 @@ func (r *request) requestsBypass() bool { return strings.EqualFold(r.getHeader(b
 
 // bypassesGovernance ignores the header of an access key without the right, because clients send it for unlocked versions too.
 func (r *request) bypassesGovernance(key string) bool {
-	return r.requestsBypass() && allowsPrefix(r.accessKey, r.bucketName, key, permissionBypass)
+	return r.requestsBypass() && r.allows(r.bucket, key, policy.BypassGovernanceRetention)
 }
 
 // explainLockError returns err, unless it is the refusal of a lock after the bypass header was ignored for key.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -46,7 +47,7 @@ func (r *request) addRequestedObjectLock(bucket *clusterpb.Bucket) error {
 	switch {
 	case !strings.EqualFold(r.getHeader(bucketLockHeader), "true"):
 		return nil
-	case isScoped(r.accessKey):
+	case !r.allows(nil, "", policy.PutBucketObjectLockConfiguration) || !r.allows(nil, "", policy.PutBucketVersioning):
 		return errScopedKey
 	}
 	bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED

@@ -24,6 +24,9 @@ func (r *request) parseNewObject(header http.Header) (object.Metadata, error) {
 		metadata.Tags, err = r.parseTaggingHeader(header)
 	}
 	if err == nil {
+		err = r.requireTaggingRight(metadata.Tags)
+	}
+	if err == nil {
 		metadata.Lock, err = r.parseLockHeaders(header)
 	}
 	return metadata, err

@@ -21,7 +21,7 @@ var (
 	objectListings    = []string{"ListObjects", "ListObjectsV2", "ListObjectVersions"}
 	keyListings       = slices.Concat(objectListings, []string{"ListMultipartUploads"})
 	versionOperations = slices.Concat(objectReads, []string{
-		"DeleteObject", "GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging",
+		"DeleteObject", "GetObjectAcl", "PutObjectAcl", "GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging",
 		"GetObjectRetention", "PutObjectRetention", "GetObjectLegalHold", "PutObjectLegalHold",
 	})
 )

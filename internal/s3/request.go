@@ -14,7 +14,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/session/sessionpb"
 )
 
 // errClientWrite marks a failure to send the response, which is not a server fault.
@@ -37,11 +39,19 @@ type request struct {
 	clusterMap    *cluster.Map
 	isMapFresh    bool
 	authorization sigv4.Authorization
-	accessKey     *clusterpb.AccessKey
-	bucket        *clusterpb.Bucket
-	conditions    preconditions
-	// permissionChecks cover the keys that a change reveals: its source, and its target if it has a condition.
-	permissionChecks []func() error
+	// accessKey is the key that has signed, or the issuer of claims. It is nil in an anonymous request.
+	accessKey *clusterpb.AccessKey
+	// claims is nil without a session.
+	claims    *sessionpb.Claims
+	principal policy.Principal
+	// formFields is nil outside a POST form.
+	formFields map[string]string
+	bucket     *clusterpb.Bucket
+	conditions preconditions
+	// requirements are the rights that the request has needed besides that of its operation.
+	requirements []requirement
+	// confirmedMap, which confirmAccess sets, can have newer bucket policies than clusterMap.
+	confirmedMap *cluster.Map
 
 	payload      payload
 	isBodyOpened bool

@@ -25,7 +25,7 @@ func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	}
 	if r.logger.Enabled(r.ctx, level) {
 		r.logger.Log(r.ctx, level, "S3 request", "request_id", r.id, "operation", r.operation.name,
-			"bucket", r.bucketName, "key", r.key, "access_key", r.accessKey.GetId(), "client", r.http.RemoteAddr, r.describeForwardedClient(),
+			"bucket", r.bucketName, "key", r.key, "access_key", r.accessKey.GetId(), r.describeSubject(), "client", r.http.RemoteAddr, r.describeForwardedClient(),
 			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
 	}
 }
@@ -81,11 +81,20 @@ func (r *request) logConfiguration(configuration slog.Attr, err error) {
 }
 
 func (r *request) logChange(message string, subject slog.Attr, outcome string, details ...slog.Attr) {
-	const maxAttributeCount = 10 // A constant capacity keeps the slice on the stack.
+	const maxAttributeCount = 11 // A constant capacity keeps the slice on the stack.
 	attributes := append(make([]slog.Attr, 0, maxAttributeCount),
 		slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("bucket", r.bucketName), subject,
-		slog.String("access_key", r.accessKey.GetId()), slog.String("client", r.http.RemoteAddr), r.describeForwardedClient(), slog.String("outcome", outcome))
+		slog.String("access_key", r.accessKey.GetId()), r.describeSubject(),
+		slog.String("client", r.http.RemoteAddr), r.describeForwardedClient(), slog.String("outcome", outcome))
 	r.logger.LogAttrs(r.ctx, slog.LevelInfo, message, append(attributes, details...)...)
+}
+
+// describeSubject returns an empty attribute without a session.
+func (r *request) describeSubject() slog.Attr {
+	if r.principal.Subject == "" {
+		return slog.Attr{}
+	}
+	return slog.String("subject", r.principal.Subject)
 }
 
 // describeForwardedClient returns the last address in X-Forwarded-For, which the nearest proxy has added, or an empty

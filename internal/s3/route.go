@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
 
@@ -15,8 +16,8 @@ type operation struct {
 	name   string
 	handle func(*request) error
 	target target
-	// permissions is the set of which a scope must grant at least one.
-	permissions permission
+	// action is the right that a request without a version ID needs. See selectAction.
+	action policy.Action
 }
 
 // route sets the bucket name, key, query and operation of the request.
@@ -36,6 +37,10 @@ func (r *request) route() error {
 	}
 	if r.http.Method == http.MethodOptions {
 		r.operation = operation{"Preflight", (*request).handlePreflight, targetUnauthenticated, 0}
+		return nil
+	}
+	if r.isSTSRequest() {
+		r.operation = operation{"STS", (*request).handleSTS, targetUnauthenticated, 0}
 		return nil
 	}
 	// The parameters of this signature would count as sub-resources.
@@ -62,7 +67,7 @@ func (r *request) selectOperation(route routeKey) operation {
 	case r.bucketName != "":
 		return r.selectBucketOperation(route)
 	case route == routeKey{http.MethodGet, ""}:
-		return operation{"ListBuckets", (*request).listBuckets, targetService, 0}
+		return operation{"ListBuckets", (*request).listBuckets, targetService, policy.ListAllMyBuckets}
 	}
 	return operation{}
 }
@@ -132,7 +137,7 @@ func findSubresource(method string, query sigv4.Query) string {
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "object-lock", "retention", "legal-hold"}
+var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "policyStatus", "publicAccessBlock", "ownershipControls", "object-lock", "retention", "legal-hold"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -149,57 +154,81 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 	switch route {
 	case routeKey{http.MethodGet, ""}:
 		if r.query.Get("list-type") == "2" {
-			return operation{"ListObjectsV2", (*request).listObjectsV2, targetPrefix, permissionRead}
+			return operation{"ListObjectsV2", (*request).listObjectsV2, targetAddress, policy.ListBucket}
 		}
-		return operation{"ListObjects", (*request).listObjectsV1, targetPrefix, permissionRead}
+		return operation{"ListObjects", (*request).listObjectsV1, targetAddress, policy.ListBucket}
 	case routeKey{http.MethodGet, "versions"}:
-		return operation{"ListObjectVersions", (*request).listObjectVersions, targetPrefix, permissionRead}
+		return operation{"ListObjectVersions", (*request).listObjectVersions, targetAddress, policy.ListBucketVersions}
 	case routeKey{http.MethodGet, "uploads"}:
-		return operation{"ListMultipartUploads", (*request).listUploads, targetPrefix, permissionAny}
+		return operation{"ListMultipartUploads", (*request).listUploads, targetAddress, policy.ListBucketMultipartUploads}
 	case routeKey{http.MethodGet, "location"}:
-		return operation{"GetBucketLocation", (*request).getBucketLocation, targetAnyKey, permissionAny}
+		return operation{"GetBucketLocation", (*request).getBucketLocation, targetAddress, policy.GetBucketLocation}
 	case routeKey{http.MethodGet, "versioning"}:
-		return operation{"GetBucketVersioning", (*request).getBucketVersioning, targetAnyKey, permissionAny}
+		return operation{"GetBucketVersioning", (*request).getBucketVersioning, targetAddress, policy.GetBucketVersioning}
 	case routeKey{http.MethodHead, ""}:
-		return operation{"HeadBucket", (*request).headBucket, targetAnyKey, permissionAny}
+		return operation{"HeadBucket", (*request).headBucket, targetAddress, policy.HeadBucket}
 	case routeKey{http.MethodPut, ""}:
-		return operation{"CreateBucket", (*request).createBucket, targetService, 0}
+		return operation{"CreateBucket", (*request).createBucket, targetService, policy.CreateBucket}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"DeleteBucket", (*request).deleteBucket, targetBucket, permissionWrite}
+		return operation{"DeleteBucket", (*request).deleteBucket, targetAddress, policy.DeleteBucket}
 	case routeKey{http.MethodGet, "cors"}:
-		return operation{"GetBucketCors", (*request).getBucketCORS, targetBucket, permissionAny}
+		return operation{"GetBucketCors", (*request).getBucketCORS, targetAddress, policy.GetBucketCORS}
 	case routeKey{http.MethodPut, "cors"}:
-		return operation{"PutBucketCors", (*request).putBucketCORS, targetBucket, permissionWrite}
+		return operation{"PutBucketCors", (*request).putBucketCORS, targetAddress, policy.PutBucketCORS}
 	case routeKey{http.MethodDelete, "cors"}:
-		return operation{"DeleteBucketCors", (*request).deleteBucketCORS, targetBucket, permissionWrite}
+		return operation{"DeleteBucketCors", (*request).deleteBucketCORS, targetAddress, policy.PutBucketCORS}
 	case routeKey{http.MethodPut, "versioning"}:
-		return operation{"PutBucketVersioning", (*request).putBucketVersioning, targetRetention, permissionWrite}
+		return operation{"PutBucketVersioning", (*request).putBucketVersioning, targetAddress, policy.PutBucketVersioning}
 	case routeKey{http.MethodGet, "encryption"}:
-		return operation{"GetBucketEncryption", (*request).getBucketEncryption, targetAnyKey, permissionAny}
+		return operation{"GetBucketEncryption", (*request).getBucketEncryption, targetAddress, policy.GetEncryptionConfiguration}
 	case routeKey{http.MethodPut, "encryption"}:
-		return operation{"PutBucketEncryption", (*request).putBucketEncryption, targetBucket, permissionWrite}
+		return operation{"PutBucketEncryption", (*request).putBucketEncryption, targetAddress, policy.PutEncryptionConfiguration}
 	case routeKey{http.MethodDelete, "encryption"}:
-		return operation{"DeleteBucketEncryption", (*request).deleteBucketEncryption, targetBucket, permissionWrite}
+		return operation{"DeleteBucketEncryption", (*request).deleteBucketEncryption, targetAddress, policy.PutEncryptionConfiguration}
 	case routeKey{http.MethodGet, "lifecycle"}:
-		return operation{"GetBucketLifecycle", (*request).getBucketLifecycle, targetBucket, permissionAny}
+		return operation{"GetBucketLifecycle", (*request).getBucketLifecycle, targetAddress, policy.GetLifecycleConfiguration}
 	case routeKey{http.MethodPut, "lifecycle"}:
-		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetRetention, permissionWrite}
+		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetAddress, policy.PutLifecycleConfiguration}
 	case routeKey{http.MethodDelete, "lifecycle"}:
-		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetRetention, permissionWrite}
+		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetAddress, policy.PutLifecycleConfiguration}
 	case routeKey{http.MethodGet, "object-lock"}:
-		return operation{"GetObjectLockConfiguration", (*request).getObjectLockConfiguration, targetAnyKey, permissionAny}
+		return operation{"GetObjectLockConfiguration", (*request).getObjectLockConfiguration, targetAddress, policy.GetBucketObjectLockConfiguration}
 	case routeKey{http.MethodPut, "object-lock"}:
-		return operation{"PutObjectLockConfiguration", (*request).putObjectLockConfiguration, targetRetention, permissionWrite}
+		return operation{"PutObjectLockConfiguration", (*request).putObjectLockConfiguration, targetAddress, policy.PutBucketObjectLockConfiguration}
 	case routeKey{http.MethodGet, "tagging"}:
-		return operation{"GetBucketTagging", (*request).getBucketTagging, targetBucket, permissionAny}
+		return operation{"GetBucketTagging", (*request).getBucketTagging, targetAddress, policy.GetBucketTagging}
 	case routeKey{http.MethodPut, "tagging"}:
-		return operation{"PutBucketTagging", (*request).putBucketTagging, targetBucket, permissionWrite}
+		return operation{"PutBucketTagging", (*request).putBucketTagging, targetAddress, policy.PutBucketTagging}
 	case routeKey{http.MethodDelete, "tagging"}:
-		return operation{"DeleteBucketTagging", (*request).deleteBucketTagging, targetBucket, permissionWrite}
+		return operation{"DeleteBucketTagging", (*request).deleteBucketTagging, targetAddress, policy.PutBucketTagging}
+	case routeKey{http.MethodGet, "policy"}:
+		return operation{"GetBucketPolicy", (*request).getBucketPolicy, targetAddress, policy.GetBucketPolicy}
+	case routeKey{http.MethodPut, "policy"}:
+		return operation{"PutBucketPolicy", (*request).putBucketPolicy, targetAddress, policy.PutBucketPolicy}
+	case routeKey{http.MethodDelete, "policy"}:
+		return operation{"DeleteBucketPolicy", (*request).deleteBucketPolicy, targetAddress, policy.DeleteBucketPolicy}
+	case routeKey{http.MethodGet, "policyStatus"}:
+		return operation{"GetBucketPolicyStatus", (*request).getBucketPolicyStatus, targetAddress, policy.GetBucketPolicyStatus}
+	case routeKey{http.MethodGet, "publicAccessBlock"}:
+		return operation{"GetPublicAccessBlock", (*request).getPublicAccessBlock, targetAddress, policy.GetBucketPublicAccessBlock}
+	case routeKey{http.MethodPut, "publicAccessBlock"}:
+		return operation{"PutPublicAccessBlock", (*request).putPublicAccessBlock, targetAddress, policy.PutBucketPublicAccessBlock}
+	case routeKey{http.MethodDelete, "publicAccessBlock"}:
+		return operation{"DeletePublicAccessBlock", (*request).deletePublicAccessBlock, targetAddress, policy.PutBucketPublicAccessBlock}
+	case routeKey{http.MethodGet, "ownershipControls"}:
+		return operation{"GetBucketOwnershipControls", (*request).getOwnershipControls, targetAddress, policy.GetBucketOwnershipControls}
+	case routeKey{http.MethodPut, "ownershipControls"}:
+		return operation{"PutBucketOwnershipControls", (*request).putOwnershipControls, targetAddress, policy.PutBucketOwnershipControls}
+	case routeKey{http.MethodDelete, "ownershipControls"}:
+		return operation{"DeleteBucketOwnershipControls", (*request).deleteOwnershipControls, targetAddress, policy.PutBucketOwnershipControls}
+	case routeKey{http.MethodGet, "acl"}:
+		return operation{"GetBucketAcl", (*request).getBucketACL, targetAddress, policy.GetBucketACL}
+	case routeKey{http.MethodPut, "acl"}:
+		return operation{"PutBucketAcl", (*request).putBucketACL, targetAddress, policy.PutBucketACL}
 	case routeKey{http.MethodPost, "delete"}:
-		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite | permissionVersions}
+		return operation{"DeleteObjects", (*request).deleteObjects, targetListedKeys, policy.DeleteObject}
 	case routeKey{http.MethodPost, ""}:
-		return operation{"PostObject", (*request).postObject, targetForm, permissionPut}
+		return operation{"PostObject", (*request).postObject, targetForm, policy.PutObject}
 	}
 	return operation{}
 }
@@ -210,17 +239,19 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 	}
 	switch route {
 	case routeKey{http.MethodGet, ""}:
-		return operation{"GetObject", (*request).getObject, targetKey, permissionRead}
+		return operation{"GetObject", (*request).getObject, targetAddress, policy.GetObject}
 	case routeKey{http.MethodHead, ""}:
-		return operation{"HeadObject", (*request).getObject, targetKey, permissionRead}
+		return operation{"HeadObject", (*request).getObject, targetAddress, policy.GetObject}
 	case routeKey{http.MethodGet, "attributes"}:
-		return operation{"GetObjectAttributes", (*request).getObjectAttributes, targetKey, permissionRead}
+		return operation{"GetObjectAttributes", (*request).getObjectAttributes, targetAddress, policy.GetObjectAttributes}
 	case routeKey{http.MethodGet, "tagging"}:
-		return operation{"GetObjectTagging", (*request).getObjectTagging, targetKey, permissionRead}
+		return operation{"GetObjectTagging", (*request).getObjectTagging, targetAddress, policy.GetObjectTagging}
+	case routeKey{http.MethodGet, "acl"}:
+		return operation{"GetObjectAcl", (*request).getObjectACL, targetAddress, policy.GetObjectACL}
 	case routeKey{http.MethodGet, "retention"}:
-		return operation{"GetObjectRetention", (*request).getObjectRetention, targetKey, permissionRead | permissionLock}
+		return operation{"GetObjectRetention", (*request).getObjectRetention, targetAddress, policy.GetObjectRetention}
 	case routeKey{http.MethodGet, "legal-hold"}:
-		return operation{"GetObjectLegalHold", (*request).getObjectLegalHold, targetKey, permissionRead | permissionLock}
+		return operation{"GetObjectLegalHold", (*request).getObjectLegalHold, targetAddress, policy.GetObjectLegalHold}
 	}
 	if r.query.Has("partNumber") {
 		return operation{}
@@ -228,21 +259,23 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
-			return operation{"CopyObject", (*request).copyObject, targetKey, permissionPut}
+			return operation{"CopyObject", (*request).copyObject, targetAddress, policy.PutObject}
 		}
-		return operation{"PutObject", (*request).putObject, targetKey, permissionPut}
+		return operation{"PutObject", (*request).putObject, targetAddress, policy.PutObject}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite | permissionVersions}
+		return operation{"DeleteObject", (*request).deleteObject, targetAddress, policy.DeleteObject}
 	case routeKey{http.MethodPut, "tagging"}:
-		return operation{"PutObjectTagging", (*request).putObjectTagging, targetKey, permissionWrite}
+		return operation{"PutObjectTagging", (*request).putObjectTagging, targetAddress, policy.PutObjectTagging}
 	case routeKey{http.MethodDelete, "tagging"}:
-		return operation{"DeleteObjectTagging", (*request).deleteObjectTagging, targetKey, permissionWrite}
+		return operation{"DeleteObjectTagging", (*request).deleteObjectTagging, targetAddress, policy.DeleteObjectTagging}
+	case routeKey{http.MethodPut, "acl"}:
+		return operation{"PutObjectAcl", (*request).putObjectACL, targetAddress, policy.PutObjectACL}
 	case routeKey{http.MethodPut, "retention"}:
-		return operation{"PutObjectRetention", (*request).putObjectRetention, targetKey, permissionLock}
+		return operation{"PutObjectRetention", (*request).putObjectRetention, targetAddress, policy.PutObjectRetention}
 	case routeKey{http.MethodPut, "legal-hold"}:
-		return operation{"PutObjectLegalHold", (*request).putObjectLegalHold, targetKey, permissionLock}
+		return operation{"PutObjectLegalHold", (*request).putObjectLegalHold, targetAddress, policy.PutObjectLegalHold}
 	case routeKey{http.MethodPost, "uploads"}:
-		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionPut}
+		return operation{"CreateMultipartUpload", (*request).createUpload, targetAddress, policy.PutObject}
 	}
 	return operation{}
 }
@@ -251,15 +284,15 @@ func (r *request) selectUploadOperation(route routeKey) operation {
 	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
-			return operation{"UploadPartCopy", (*request).copyPart, targetKey, permissionPut}
+			return operation{"UploadPartCopy", (*request).copyPart, targetAddress, policy.PutObject}
 		}
-		return operation{"UploadPart", (*request).uploadPart, targetKey, permissionPut}
+		return operation{"UploadPart", (*request).uploadPart, targetAddress, policy.PutObject}
 	case routeKey{http.MethodPost, ""}:
-		return operation{"CompleteMultipartUpload", (*request).completeUpload, targetKey, permissionPut}
+		return operation{"CompleteMultipartUpload", (*request).completeUpload, targetAddress, policy.PutObject}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"AbortMultipartUpload", (*request).abortUpload, targetKey, permissionPut}
+		return operation{"AbortMultipartUpload", (*request).abortUpload, targetAddress, policy.AbortMultipartUpload}
 	case routeKey{http.MethodGet, ""}:
-		return operation{"ListParts", (*request).listParts, targetKey, permissionAny}
+		return operation{"ListParts", (*request).listParts, targetAddress, policy.ListMultipartUploadParts}
 	}
 	return operation{}
 }

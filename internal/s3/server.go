@@ -1,19 +1,21 @@
 // Package s3 serves the S3 API on top of package object.
 //
 // Invariants:
-//  1. Every request except a CORS preflight is authenticated with SigV4, and reaches only
-//     buckets of the access key's owner, within the key's scopes.
+//  1. Every S3 request except a CORS preflight and an anonymous read is authenticated with SigV4.
+//     Package policy decides each of its effects (evaluate).
 //  2. A body is committed only after its length, signatures and checksums were verified.
 //  3. A sub-resource, header, parameter or field that changes the meaning of a request is
 //     honored or refused, also if it is empty or repeated (headerRules, parameterRules).
-//  4. A refusal that depends on the cached cluster map is confirmed against a refreshed map.
+//  4. The refusal of a signed request is confirmed against a refreshed map.
 //  5. A response that fails after its headers were sent aborts the connection.
 package s3
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +37,10 @@ type Options struct {
 	Buckets cluster.BucketTable
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
 	CheckAuthority func() error
+	// ConfirmArchive returns nil once a metadata recovery would keep every committed change of control. Policy changes require it.
+	ConfirmArchive func(context.Context) error
+	// IdentityClient fetches the keys of identity providers. AssumeRoleWithWebIdentity requires it.
+	IdentityClient *http.Client
 	// Region is reported to clients. The default is us-east-1.
 	Region string
 	// Domains enable virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 var taggingSchema = xmlSchema{"Tagging": "TagSet", "TagSet": "Tag*", "Tag": "Key Value"}
@@ -69,6 +70,14 @@ func (r *request) parseTaggingHeader(header http.Header) ([]*clusterpb.Tag, erro
 	return tags, nil
 }
 
+// requireTaggingRight authorizes the tags of a new object.
+func (r *request) requireTaggingRight(tags []*clusterpb.Tag) error {
+	if len(tags) == 0 {
+		return nil
+	}
+	return r.requireAction(r.bucket, r.key, policy.TagNewObject, nil)
+}
+
 // convertFormTagging returns the value of x-amz-tagging that is equivalent to the tagging field of a form.
 func convertFormTagging(field string) (string, error) {
 	if field == "" {
@@ -125,15 +134,17 @@ func (r *request) putObjectTagging() error {
 	if err != nil {
 		return err
 	}
-	return r.storeObjectTags(tags, http.StatusOK)
+	return r.storeObjectTags(tags, policy.SelectVersionForTagging, http.StatusOK)
 }
 
-func (r *request) deleteObjectTagging() error { return r.storeObjectTags(nil, http.StatusNoContent) }
+func (r *request) deleteObjectTagging() error {
+	return r.storeObjectTags(nil, policy.SelectVersionForTagDeletion, http.StatusNoContent)
+}
 
-func (r *request) storeObjectTags(tags []*clusterpb.Tag, status int) error {
+func (r *request) storeObjectTags(tags []*clusterpb.Tag, versionAction policy.Action, status int) error {
 	address := r.address()
-	if address.VersionID != "" && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionVersions) {
-		return errVersionOutOfScope // A tag can make a rule expire the version.
+	if address.VersionID != "" && !r.allows(r.bucket, r.key, versionAction) {
+		return errVersionOutOfScope
 	}
 	versionID, err := r.store.SetTags(r.ctx, address, tags)
 	if err != nil {

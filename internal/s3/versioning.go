@@ -62,7 +62,11 @@ func (r *request) putBucketVersioning() error {
 	}
 	for state, status := range versioningStatuses {
 		if root.getText("Status") == status {
-			return r.configureBucket(http.StatusOK, slog.String("versioning", versioningStatuses[state]), func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
+			err := r.configureBucket(http.StatusOK, slog.String("versioning", status), func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
+			if errors.Is(err, cluster.ErrObjectLockConflict) { // Terraform's provider recognizes this text when it destroys a bucket.
+				return errInvalidBucketState.withMessage("An Object Lock configuration is present on this bucket, so the versioning state cannot be changed.")
+			}
+			return err
 		}
 	}
 	return errMalformedXML.withMessage("Status is %.64q, expected Enabled or Suspended.", root.getText("Status"))
@@ -94,7 +98,7 @@ func (r *request) setCreatedVersionHeaders(info *object.Info) {
 
 // describeAbsentVersion returns the response to the error of a read of the request's version, and sets its headers.
 func (r *request) describeAbsentVersion(err error) error {
-	if !errors.Is(err, object.ErrNoSuchKey) {
+	if err = r.hideAbsence(r.bucket, r.key, err); !errors.Is(err, object.ErrNoSuchKey) {
 		return err
 	}
 	marker, isMarker := errors.AsType[*object.DeleteMarkerError](err)

@@ -19,7 +19,7 @@ func (r *request) readXML(maxBytes int64, expected checksumRequest, parse func(d
 		return err
 	}
 	r.payload.maxBytes = maxBytes
-	r.payload.errTooLarge = errMessageTooLong.withMessage("The XML body exceeds %d bytes.", maxBytes)
+	r.payload.errTooLarge = errMessageTooLong.withMessage("The body exceeds %d bytes.", maxBytes)
 	if content.Size > maxBytes {
 		return r.payload.errTooLarge
 	}

@@ -12,7 +12,7 @@ func (c client) useKey(key adminapi.AccessKey, err error) client {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	c.accessKey, c.secretKey = key.ID, key.Secret
+	c.accessKey, c.secretKey, c.sessionToken = key.ID, key.Secret, ""
 	return c
 }
 

@@ -36,11 +36,13 @@ type client struct {
 	accessKey, secretKey string
 	gatewayIndex         *atomic.Int32
 	gatewayStep          int32
+	// sessionToken is empty with a permanent key.
+	sessionToken string
 }
 
 // newBucket returns a client of a new bucket.
 func newBucket(t testing.TB, cluster *testCluster) client {
-	c := client{t, cluster, fmt.Sprintf("bucket-%d", bucketCount.Add(1)), cluster.AccessKey, cluster.SecretKey, new(atomic.Int32), 1}
+	c := client{t, cluster, fmt.Sprintf("bucket-%d", bucketCount.Add(1)), cluster.AccessKey, cluster.SecretKey, new(atomic.Int32), 1, ""}
 	c.gatewayIndex.Store(bucketCount.Load())
 	c.send("PUT", "", "", nil).expectStatus(200)
 	return c
@@ -77,6 +79,9 @@ func (c client) newRequest(method, key, query string, body []byte, headers ...st
 }
 
 func (c client) sign(request *http.Request, payloadHash string) *http.Request {
+	if c.sessionToken != "" {
+		request.Header.Set("X-Amz-Security-Token", c.sessionToken)
+	}
 	if err := c.newSigner().Sign(request, payloadHash, time.Now()); err != nil {
 		c.t.Fatal(err)
 	}
@@ -84,6 +89,9 @@ func (c client) sign(request *http.Request, payloadHash string) *http.Request {
 }
 
 func (c client) presign(request *http.Request, signingTime time.Time) *http.Request {
+	if c.sessionToken != "" {
+		request.URL.RawQuery += "&X-Amz-Security-Token=" + c.sessionToken
+	}
 	if err := c.newSigner().Presign(request, time.Hour, signingTime); err != nil {
 		c.t.Fatal(err)
 	}

@@ -172,7 +172,7 @@ func TestBodyMustMatchSignedHash(t *testing.T) {
 func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
 		c.put("key", "content")
-		for _, query := range []string{"acl", "acl=x", "renameObject", "futureFeature=1", "uploads"} {
+		for _, query := range []string{"torrent", "torrent=x", "renameObject", "futureFeature=1", "uploads"} {
 			for _, method := range []string{"PUT", "DELETE"} {
 				c.send(method, "key", query, nil).expectError(501, "NotImplemented")
 			}

@@ -67,6 +67,9 @@ var (
 	RotateKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/rotate", audited}
 	RevokeKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/revoke", audited}
 	ScopeKey  = Endpoint[ScopeRequest, AccessKey]{http.MethodPost, "keys/scope", audited}
+
+	PutRole        = Endpoint[RoleRequest, AccessKey]{http.MethodPost, "roles", audited}
+	RevokeSessions = Endpoint[SessionRequest, AccessKey]{http.MethodPost, "keys/revoke-sessions", audited}
 )
 
 // FormatID formats a drive, extent or range ID.

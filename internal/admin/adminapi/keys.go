@@ -15,7 +15,7 @@ type KeyList struct {
 	Keys []AccessKey `json:"keys"`
 }
 
-// AccessKey describes an access key. CreateKey takes Owner, BypassGovernance, and Admin, AdminOnly, ReadOnlyAdmin, Unrestricted or Scopes.
+// AccessKey describes an access key. CreateKey takes Owner, BypassGovernance, and Admin, AdminOnly, ReadOnlyAdmin, Unrestricted, Scopes or Policy.
 type AccessKey struct {
 	ID string `json:"access_key"`
 	// Secret is returned once, when the key is created.
@@ -33,6 +33,33 @@ type AccessKey struct {
 	Unrestricted bool `json:"unrestricted"`
 	// BypassGovernance adds that right of a Scope to a key without scopes.
 	BypassGovernance bool `json:"bypass_governance,omitempty"`
+	// Policy is a policy document, which replaces Scopes.
+	Policy string `json:"policy,omitempty"`
+	// Trust is present in a role, whose ID is its ARN.
+	Trust *Trust `json:"trust,omitempty"`
+}
+
+// Trust names who can assume a role.
+type Trust struct {
+	AccessKeys []string `json:"access_keys,omitempty"`
+	// OIDCIssuer is the URL of an OpenID Connect provider, whose tokens must name OIDCAudience.
+	OIDCIssuer   string `json:"oidc_issuer,omitempty"`
+	OIDCAudience string `json:"oidc_audience,omitempty"`
+}
+
+// RoleRequest creates or replaces a role.
+type RoleRequest struct {
+	Owner  string `json:"owner"`
+	Name   string `json:"name"`
+	Policy string `json:"policy"`
+	Trust  Trust  `json:"trust"`
+}
+
+// SessionRequest names the sessions of an access key or a role.
+type SessionRequest struct {
+	ID string `json:"access_key"`
+	// Subject, unless it is nil, selects the sessions of one subject.
+	Subject *string `json:"subject,omitempty"`
 }
 
 // Scope allows reads or writes of the keys with a prefix.
@@ -79,11 +106,12 @@ type KeyRequest struct {
 	CreatedSince time.Time `json:"created_since,omitzero"`
 }
 
-// ScopeRequest replaces the scopes of an access key. It has either Scopes or Unrestricted.
+// ScopeRequest replaces the restriction of an access key. It has one of Scopes, Policy and Unrestricted.
 type ScopeRequest struct {
 	ID           string  `json:"access_key"`
 	Scopes       []Scope `json:"scopes"`
 	Unrestricted bool    `json:"unrestricted"`
+	Policy       string  `json:"policy,omitempty"`
 	// BypassGovernance is as in AccessKey.
 	BypassGovernance bool `json:"bypass_governance,omitempty"`
 }

@@ -425,7 +425,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ErasureReport_Kind int32
@@ -483,7 +483,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1290,6 +1290,7 @@ type Settings struct {
 	VoterReplacementDelayMs  int64                  `protobuf:"varint,19,opt,name=voter_replacement_delay_ms,json=voterReplacementDelayMs,proto3" json:"voter_replacement_delay_ms,omitempty"`  // Heartbeat silence after which a spare replaces a voter.
 	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
 	HoldClusterVersion       bool                   `protobuf:"varint,21,opt,name=hold_cluster_version,json=holdClusterVersion,proto3" json:"hold_cluster_version,omitempty"`                   // Keeps the cluster version, so that an upgrade can be rolled back.
+	AllowAnonymousReads      bool                   `protobuf:"varint,170,opt,name=allow_anonymous_reads,json=allowAnonymousReads,proto3" json:"allow_anonymous_reads,omitempty"`               // Lets bucket policies grant reads to unsigned requests. Needs release.Policies.
 	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
 	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
@@ -1472,6 +1473,13 @@ func (x *Settings) GetMaxConcurrentMoves() uint32 {
 func (x *Settings) GetHoldClusterVersion() bool {
 	if x != nil {
 		return x.HoldClusterVersion
+	}
+	return false
+}
+
+func (x *Settings) GetAllowAnonymousReads() bool {
+	if x != nil {
+		return x.AllowAnonymousReads
 	}
 	return false
 }
@@ -2496,6 +2504,7 @@ type Bucket struct {
 	FormerName string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	// Once it is present, it stays, and versioning stays enabled. Needs release.ObjectLock.
 	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	Access        *BucketAccess            `protobuf:"bytes,170,opt,name=access,proto3" json:"access,omitempty"` // Needs release.Policies.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2644,150 @@ func (x *Bucket) GetObjectLock() *ObjectLockConfiguration {
 	return nil
 }
 
+func (x *Bucket) GetAccess() *BucketAccess {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+// BucketAccess holds the settings that decide who can use a bucket.
+type BucketAccess struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Rises with each change, so that a gateway without control can take a newer one from a peer.
+	Policy            string                 `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	PublicAccessBlock *PublicAccessBlock     `protobuf:"bytes,3,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
+	ObjectOwnership   string                 `protobuf:"bytes,4,opt,name=object_ownership,json=objectOwnership,proto3" json:"object_ownership,omitempty"` // It is only reported, because the bucket's owner owns every object.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BucketAccess) Reset() {
+	*x = BucketAccess{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketAccess) ProtoMessage() {}
+
+func (x *BucketAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketAccess.ProtoReflect.Descriptor instead.
+func (*BucketAccess) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BucketAccess) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BucketAccess) GetPolicy() string {
+	if x != nil {
+		return x.Policy
+	}
+	return ""
+}
+
+func (x *BucketAccess) GetPublicAccessBlock() *PublicAccessBlock {
+	if x != nil {
+		return x.PublicAccessBlock
+	}
+	return nil
+}
+
+func (x *BucketAccess) GetObjectOwnership() string {
+	if x != nil {
+		return x.ObjectOwnership
+	}
+	return ""
+}
+
+type PublicAccessBlock struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	BlockPublicAcls       bool                   `protobuf:"varint,1,opt,name=block_public_acls,json=blockPublicAcls,proto3" json:"block_public_acls,omitempty"`
+	IgnorePublicAcls      bool                   `protobuf:"varint,2,opt,name=ignore_public_acls,json=ignorePublicAcls,proto3" json:"ignore_public_acls,omitempty"`
+	BlockPublicPolicy     bool                   `protobuf:"varint,3,opt,name=block_public_policy,json=blockPublicPolicy,proto3" json:"block_public_policy,omitempty"`
+	RestrictPublicBuckets bool                   `protobuf:"varint,4,opt,name=restrict_public_buckets,json=restrictPublicBuckets,proto3" json:"restrict_public_buckets,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *PublicAccessBlock) Reset() {
+	*x = PublicAccessBlock{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicAccessBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicAccessBlock) ProtoMessage() {}
+
+func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
+func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PublicAccessBlock) GetBlockPublicAcls() bool {
+	if x != nil {
+		return x.BlockPublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetIgnorePublicAcls() bool {
+	if x != nil {
+		return x.IgnorePublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetBlockPublicPolicy() bool {
+	if x != nil {
+		return x.BlockPublicPolicy
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetRestrictPublicBuckets() bool {
+	if x != nil {
+		return x.RestrictPublicBuckets
+	}
+	return false
+}
+
 // ObjectLockConfiguration allows locks on a bucket's versions. With a default mode, it has either days or years.
 type ObjectLockConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2647,7 +2800,7 @@ type ObjectLockConfiguration struct {
 
 func (x *ObjectLockConfiguration) Reset() {
 	*x = ObjectLockConfiguration{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2812,7 @@ func (x *ObjectLockConfiguration) String() string {
 func (*ObjectLockConfiguration) ProtoMessage() {}
 
 func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2825,7 @@ func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
 func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
@@ -2706,7 +2859,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2871,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2884,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tag) GetKey() string {
@@ -2773,7 +2926,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2938,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2951,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -2927,13 +3080,18 @@ type AccessKey struct {
 	// The next two need release.KeyRights.
 	BypassGovernance bool `protobuf:"varint,61,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"` // For a key without scopes.
 	AdminOnly        bool `protobuf:"varint,62,opt,name=admin_only,json=adminOnly,proto3" json:"admin_only,omitempty"`                      // With admin: the key has no access to the S3 API.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The next four need release.Policies.
+	Policy                string            `protobuf:"bytes,170,opt,name=policy,proto3" json:"policy,omitempty"`                                                               // It excludes admin and scopes.
+	Role                  *Role             `protobuf:"bytes,171,opt,name=role,proto3" json:"role,omitempty"`                                                                   // The row is a role: it has a policy, its ID is its ARN, and its secret only derives those of sessions.
+	RevokedSessionVersion uint64            `protobuf:"varint,172,opt,name=revoked_session_version,json=revokedSessionVersion,proto3" json:"revoked_session_version,omitempty"` // Sessions that began at this modified_version or earlier have ended.
+	RevokedSubjects       []*RevokedSubject `protobuf:"bytes,173,rep,name=revoked_subjects,json=revokedSubjects,proto3" json:"revoked_subjects,omitempty"`                      // In ascending order of session_version.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3103,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3116,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -3059,6 +3217,148 @@ func (x *AccessKey) GetAdminOnly() bool {
 	return false
 }
 
+func (x *AccessKey) GetPolicy() string {
+	if x != nil {
+		return x.Policy
+	}
+	return ""
+}
+
+func (x *AccessKey) GetRole() *Role {
+	if x != nil {
+		return x.Role
+	}
+	return nil
+}
+
+func (x *AccessKey) GetRevokedSessionVersion() uint64 {
+	if x != nil {
+		return x.RevokedSessionVersion
+	}
+	return 0
+}
+
+func (x *AccessKey) GetRevokedSubjects() []*RevokedSubject {
+	if x != nil {
+		return x.RevokedSubjects
+	}
+	return nil
+}
+
+// Role names who can assume a role.
+type Role struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TrustedKeyIds []string               `protobuf:"bytes,1,rep,name=trusted_key_ids,json=trustedKeyIds,proto3" json:"trusted_key_ids,omitempty"`
+	OidcIssuer    string                 `protobuf:"bytes,2,opt,name=oidc_issuer,json=oidcIssuer,proto3" json:"oidc_issuer,omitempty"` // A URL, or empty.
+	OidcAudience  string                 `protobuf:"bytes,3,opt,name=oidc_audience,json=oidcAudience,proto3" json:"oidc_audience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Role) Reset() {
+	*x = Role{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Role) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Role) ProtoMessage() {}
+
+func (x *Role) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Role.ProtoReflect.Descriptor instead.
+func (*Role) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Role) GetTrustedKeyIds() []string {
+	if x != nil {
+		return x.TrustedKeyIds
+	}
+	return nil
+}
+
+func (x *Role) GetOidcIssuer() string {
+	if x != nil {
+		return x.OidcIssuer
+	}
+	return ""
+}
+
+func (x *Role) GetOidcAudience() string {
+	if x != nil {
+		return x.OidcAudience
+	}
+	return ""
+}
+
+// RevokedSubject is AccessKey.revoked_session_version for one subject.
+type RevokedSubject struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubjectHash    uint64                 `protobuf:"fixed64,1,opt,name=subject_hash,json=subjectHash,proto3" json:"subject_hash,omitempty"` // XXH64.
+	SessionVersion uint64                 `protobuf:"varint,2,opt,name=session_version,json=sessionVersion,proto3" json:"session_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RevokedSubject) Reset() {
+	*x = RevokedSubject{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedSubject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedSubject) ProtoMessage() {}
+
+func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedSubject.ProtoReflect.Descriptor instead.
+func (*RevokedSubject) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RevokedSubject) GetSubjectHash() uint64 {
+	if x != nil {
+		return x.SubjectHash
+	}
+	return 0
+}
+
+func (x *RevokedSubject) GetSessionVersion() uint64 {
+	if x != nil {
+		return x.SessionVersion
+	}
+	return 0
+}
+
 // Destination is an endpoint outside the cluster. It has the fields of one kind.
 type Destination struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
@@ -3075,7 +3375,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3387,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3400,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Destination) GetName() string {
@@ -3169,7 +3469,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3481,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3494,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scope) GetBucket() string {
@@ -3305,7 +3605,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3617,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3630,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -3554,7 +3854,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3866,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3879,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -3607,7 +3907,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3919,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3932,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -3660,7 +3960,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3972,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3985,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -3717,7 +4017,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +4029,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +4042,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -3806,7 +4106,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4118,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4131,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3969,7 +4269,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4281,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4294,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -4057,7 +4357,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4369,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4382,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -4118,7 +4418,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4430,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4443,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -4200,7 +4500,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4512,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4525,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -4254,7 +4554,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4566,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4579,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -4382,7 +4682,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc8\t\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xfd\t\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -4406,7 +4706,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\x12;\n" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
 	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\x120\n" +
-	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x12\"\n" +
+	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x123\n" +
+	"\x15allow_anonymous_reads\x18\xaa\x01 \x01(\bR\x13allowAnonymousReads\x12\"\n" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +
@@ -4524,7 +4825,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xd0\x05\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x89\x06\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -4546,11 +4847,22 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vformer_name\x18\x15 \x01(\tR\n" +
 	"formerName\x12J\n" +
 	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
-	"objectLock\" \n" +
+	"objectLock\x127\n" +
+	"\x06access\x18\xaa\x01 \x01(\v2\x1e.tristore.cluster.BucketAccessR\x06access\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"\xa5\x01\n" +
+	"\aDELETED\x10\x01\"\xc0\x01\n" +
+	"\fBucketAccess\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06policy\x18\x02 \x01(\tR\x06policy\x12S\n" +
+	"\x13public_access_block\x18\x03 \x01(\v2#.tristore.cluster.PublicAccessBlockR\x11publicAccessBlock\x12)\n" +
+	"\x10object_ownership\x18\x04 \x01(\tR\x0fobjectOwnership\"\xd5\x01\n" +
+	"\x11PublicAccessBlock\x12*\n" +
+	"\x11block_public_acls\x18\x01 \x01(\bR\x0fblockPublicAcls\x12,\n" +
+	"\x12ignore_public_acls\x18\x02 \x01(\bR\x10ignorePublicAcls\x12.\n" +
+	"\x13block_public_policy\x18\x03 \x01(\bR\x11blockPublicPolicy\x126\n" +
+	"\x17restrict_public_buckets\x18\x04 \x01(\bR\x15restrictPublicBuckets\"\xa5\x01\n" +
 	"\x17ObjectLockConfiguration\x12B\n" +
 	"\fdefault_mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\vdefaultMode\x12!\n" +
 	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
@@ -4579,7 +4891,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +
-	"\x17_expires_delete_markers\"\xf6\x03\n" +
+	"\x17_expires_delete_markers\"\xc3\x05\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4597,7 +4909,19 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	" \x01(\bR\rreadOnlyAdmin\x12+\n" +
 	"\x11bypass_governance\x18= \x01(\bR\x10bypassGovernance\x12\x1d\n" +
 	"\n" +
-	"admin_only\x18> \x01(\bR\tadminOnly\"\x88\x02\n" +
+	"admin_only\x18> \x01(\bR\tadminOnly\x12\x17\n" +
+	"\x06policy\x18\xaa\x01 \x01(\tR\x06policy\x12+\n" +
+	"\x04role\x18\xab\x01 \x01(\v2\x16.tristore.cluster.RoleR\x04role\x127\n" +
+	"\x17revoked_session_version\x18\xac\x01 \x01(\x04R\x15revokedSessionVersion\x12L\n" +
+	"\x10revoked_subjects\x18\xad\x01 \x03(\v2 .tristore.cluster.RevokedSubjectR\x0frevokedSubjects\"t\n" +
+	"\x04Role\x12&\n" +
+	"\x0ftrusted_key_ids\x18\x01 \x03(\tR\rtrustedKeyIds\x12\x1f\n" +
+	"\voidc_issuer\x18\x02 \x01(\tR\n" +
+	"oidcIssuer\x12#\n" +
+	"\roidc_audience\x18\x03 \x01(\tR\foidcAudience\"\\\n" +
+	"\x0eRevokedSubject\x12!\n" +
+	"\fsubject_hash\x18\x01 \x01(\x06R\vsubjectHash\x12'\n" +
+	"\x0fsession_version\x18\x02 \x01(\x04R\x0esessionVersion\"\x88\x02\n" +
 	"\vDestination\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vwebhook_url\x18\x02 \x01(\tR\n" +
@@ -4764,7 +5088,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -4795,23 +5119,27 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*SlotMove)(nil),                // 26: tristore.cluster.SlotMove
 	(*Cell)(nil),                    // 27: tristore.cluster.Cell
 	(*Bucket)(nil),                  // 28: tristore.cluster.Bucket
-	(*ObjectLockConfiguration)(nil), // 29: tristore.cluster.ObjectLockConfiguration
-	(*Tag)(nil),                     // 30: tristore.cluster.Tag
-	(*LifecycleRule)(nil),           // 31: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),               // 32: tristore.cluster.AccessKey
-	(*Destination)(nil),             // 33: tristore.cluster.Destination
-	(*Scope)(nil),                   // 34: tristore.cluster.Scope
-	(*Extent)(nil),                  // 35: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 36: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 37: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 38: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 39: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 40: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 41: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 42: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 43: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 44: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 45: tristore.cluster.ClockStep
+	(*BucketAccess)(nil),            // 29: tristore.cluster.BucketAccess
+	(*PublicAccessBlock)(nil),       // 30: tristore.cluster.PublicAccessBlock
+	(*ObjectLockConfiguration)(nil), // 31: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 32: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 33: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 34: tristore.cluster.AccessKey
+	(*Role)(nil),                    // 35: tristore.cluster.Role
+	(*RevokedSubject)(nil),          // 36: tristore.cluster.RevokedSubject
+	(*Destination)(nil),             // 37: tristore.cluster.Destination
+	(*Scope)(nil),                   // 38: tristore.cluster.Scope
+	(*Extent)(nil),                  // 39: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 40: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 41: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 42: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 43: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 44: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 45: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 46: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 47: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 48: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 49: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -4820,7 +5148,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	24, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
 	27, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
 	28, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	32, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	34, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	10, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
 	12, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
 	11, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
@@ -4828,7 +5156,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	17, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	15, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	14, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	44, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	48, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	20, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	19, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -4839,28 +5167,32 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	25, // 22: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
 	6,  // 23: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
 	1,  // 24: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	31, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	30, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	29, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	0,  // 28: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
-	30, // 29: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	34, // 30: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	33, // 31: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
-	7,  // 32: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 33: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	38, // 34: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	37, // 35: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	36, // 36: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	40, // 37: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	7,  // 38: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 39: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	8,  // 40: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	45, // 41: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	32, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	31, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	29, // 28: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
+	30, // 29: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
+	0,  // 30: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	32, // 31: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	38, // 32: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	37, // 33: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	35, // 34: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
+	36, // 35: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
+	7,  // 36: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 37: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	42, // 38: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	41, // 39: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	40, // 40: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	44, // 41: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 42: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 43: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 44: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	49, // 45: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -4868,14 +5200,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

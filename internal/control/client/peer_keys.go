@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 	keyPollDelay = 5 * time.Second
 )
 
-// keyPoller selects the peers from which a node without control learns of revocations and changed scopes.
+// keyPoller selects the peers from which a node without control learns of revocations, changed scopes and policies.
 // If control itself is down, no peer has such a change, and the node keeps serving with its keys.
 type keyPoller struct {
 	disconnectedDuration time.Duration
@@ -68,7 +67,7 @@ func listKeySources(m *cluster.Map) (nodeIDs []uint32) {
 	return nodeIDs
 }
 
-// pollKeyChanges applies the key changes in the map of nodeID to the cached map. That keeps its version, so
+// pollKeyChanges applies the changes of rights in the map of nodeID to the cached map. That keeps its version, so
 // the next update from control repeats them. The peer's whole map is of no use, because it may lack the secrets.
 func (c *Client) pollKeyChanges(nodeID uint32) {
 	ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
@@ -84,22 +83,37 @@ func (c *Client) pollKeyChanges(nodeID uint32) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if changed := findKeyChanges(c.Map(), update); len(changed) > 0 {
-		next := *c.Map()
-		next.AccessKeys = maps.Clone(next.AccessKeys)
-		maps.Copy(next.AccessKeys, changed)
-		c.publishMapLocked(&next)
+	if next := applyPeerRights(c.Map(), update); next != nil {
+		c.publishMapLocked(next)
 	}
 }
 
-// findKeyChanges returns the valid keys of m that update has revoked or modified. It takes only the revocation
-// and the scopes from update, so that a peer can neither add a key nor restore one.
-func findKeyChanges(m *cluster.Map, update *clusterpb.MapUpdate) map[string]*clusterpb.AccessKey {
+// applyPeerRights returns m with the newer rights of update, or nil if there are none.
+func applyPeerRights(m *cluster.Map, update *clusterpb.MapUpdate) *cluster.Map {
 	peerMap, err := m.Apply(update)
 	if err != nil || peerMap == m {
 		return nil
 	}
-	changed := map[string]*clusterpb.AccessKey{}
+	change := &clusterpb.MapUpdate{AccessKeys: findKeyChanges(m, peerMap), Buckets: findBucketAccessChanges(m, peerMap)}
+	if m.Settings().GetAllowAnonymousReads() && !peerMap.Settings().GetAllowAnonymousReads() {
+		change.Header = m.Header.CloneVT()
+		change.Header.Settings.AllowAnonymousReads = false
+	}
+	if change.SizeVT() == 0 {
+		return nil
+	}
+	change.BaseVersion, change.Version = m.Version, m.Version+1
+	next, err := m.Apply(change)
+	if err != nil {
+		return nil
+	}
+	next.Version = m.Version
+	return next
+}
+
+// findKeyChanges returns the valid keys of m that peerMap has revoked or modified. It takes only the revocations
+// and the rights from peerMap, so that a peer can neither add a key nor restore one.
+func findKeyChanges(m, peerMap *cluster.Map) (changed []*clusterpb.AccessKey) {
 	for id, key := range m.AccessKeys {
 		peerKey := peerMap.AccessKeys[id]
 		if peerKey == nil { // Its tombstone was dropped.
@@ -108,7 +122,21 @@ func findKeyChanges(m *cluster.Map, update *clusterpb.MapUpdate) map[string]*clu
 		if !key.Revoked && peerKey.ModifiedVersion > key.ModifiedVersion {
 			next := key.CloneVT()
 			next.ModifiedVersion, next.Revoked, next.Scopes = peerKey.ModifiedVersion, peerKey.Revoked, peerKey.Scopes
-			changed[id] = next
+			next.BypassGovernance, next.Policy, next.Role = peerKey.BypassGovernance, peerKey.Policy, peerKey.Role
+			next.RevokedSessionVersion, next.RevokedSubjects = peerKey.RevokedSessionVersion, peerKey.RevokedSubjects
+			changed = append(changed, next)
+		}
+	}
+	return changed
+}
+
+// findBucketAccessChanges keeps the ModifiedVersion of each bucket, because its other fields can be outdated.
+func findBucketAccessChanges(m, peerMap *cluster.Map) (changed []*clusterpb.Bucket) {
+	for id, bucket := range m.Buckets {
+		if access := peerMap.Buckets[id].GetAccess(); access.GetVersion() > bucket.Access.GetVersion() {
+			next := bucket.CloneVT()
+			next.Access = access
+			changed = append(changed, next)
 		}
 	}
 	return changed

@@ -28,14 +28,14 @@ func TestPeerCanRevokeKeysButNotAddOrRestoreThem(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	changed := findKeyChanges(m, &clusterpb.MapUpdate{BaseVersion: 1, Version: 9, Header: &clusterpb.Header{TombstoneFloor: 5}, AccessKeys: []*clusterpb.AccessKey{
+	changed := applyPeerRights(m, &clusterpb.MapUpdate{BaseVersion: 1, Version: 9, Header: &clusterpb.Header{TombstoneFloor: 5}, AccessKeys: []*clusterpb.AccessKey{
 		{Id: "added", ModifiedVersion: 7},
 		{Id: "kept", ModifiedVersion: 1},
 		{Id: "narrowed", ModifiedVersion: 8, Admin: true, Scopes: []*clusterpb.Scope{{}}},
 		{Id: "restored", ModifiedVersion: 9},
-	}})
+	}}).AccessKeys
 	narrowed := changed["narrowed"]
-	if len(changed) != 2 || !changed["dropped"].GetRevoked() || narrowed.GetSecret() != "secret" || narrowed.GetAdmin() || len(narrowed.GetScopes()) != 1 {
+	if changed["added"] != nil || changed["kept"] != m.AccessKeys["kept"] || !changed["restored"].GetRevoked() || !changed["dropped"].GetRevoked() || narrowed.GetSecret() != "secret" || narrowed.GetAdmin() || len(narrowed.GetScopes()) != 1 {
 		t.Fatalf("the changes are %v, expected one revocation and one new scope", changed)
 	}
 }

@@ -162,6 +162,7 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 		bucket.CorsXml = nil
 		bucket.LifecycleRules = nil
 		bucket.Tags = nil
+		bucket.Access = nil
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 }

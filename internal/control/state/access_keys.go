@@ -13,9 +13,12 @@ import (
 // MaxActiveKeys limits the access keys that are not revoked, because every node caches them.
 const MaxActiveKeys = 10_000
 
-// maxScopeBytes limits the encoded scopes of all access keys. With maxBucketBytes, it leaves 12 MiB of the map's
+// maxScopeBytes limits the encoded scopes, policies, roles and revoked subjects of all access keys. With maxBucketBytes, it leaves 12 MiB of the map's
 // message for the keys' other fields and the topology.
 const maxScopeBytes = 20 << 20
+
+// revokedSubjectBytes bounds an encoded RevokedSubject.
+const revokedSubjectBytes = 23
 
 // checkRequester rejects a change whose requester's key was revoked after the change was built.
 func checkRequester(current *cluster.Map, requesterKeyID string) *controlpb.Result {
@@ -59,7 +62,7 @@ func CheckScopeBytes(current *cluster.Map, changed []*clusterpb.AccessKey) error
 		totalBytes += countScopeBytes(key)
 	}
 	if totalBytes > maxScopeBytes {
-		return fmt.Errorf("the scopes of all access keys would have %d bytes, and the limit is %d", totalBytes, maxScopeBytes)
+		return fmt.Errorf("the scopes of all access keys, with the policies and roles, would have %d bytes, and the limit is %d", totalBytes, maxScopeBytes)
 	}
 	return nil
 }
@@ -76,5 +79,5 @@ func countScopeBytes(key *clusterpb.AccessKey) (byteCount int) {
 	for _, scope := range key.GetScopes() {
 		byteCount += scope.SizeVT()
 	}
-	return byteCount
+	return byteCount + len(key.GetPolicy()) + key.GetRole().SizeVT() + revokedSubjectBytes*len(key.GetRevokedSubjects())
 }

@@ -20,9 +20,9 @@ func (m *Machine) revokeKeys(writer Writer, revocation *controlpb.Revocation) er
 	return m.storeMapChange(writer, change)
 }
 
-// CopyAsRevoked returns the revoked form of key. It has no scopes, which would count toward the limit of the map.
+// CopyAsRevoked returns the revoked form of key. It has no scopes or policy, which would count toward the limit of the map.
 func CopyAsRevoked(key *clusterpb.AccessKey) *clusterpb.AccessKey {
 	revoked := key.CloneVT()
-	revoked.Revoked, revoked.Scopes = true, nil
+	revoked.Revoked, revoked.Scopes, revoked.Policy, revoked.Role, revoked.RevokedSubjects = true, nil, "", nil, nil
 	return revoked
 }

@@ -2,6 +2,8 @@ package sigv4
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -77,6 +79,16 @@ func Parse(request *http.Request, query Query, now time.Time) (Authorization, er
 	return Authorization{}, ErrAnonymous
 }
 
+// ParseSTS is Parse for a request to the security token service, whose signature always covers body.
+func ParseSTS(request *http.Request, body []byte, now time.Time) (Authorization, error) {
+	header := getFirstValue(request.Header, "Authorization")
+	if header == "" {
+		return Authorization{}, ErrAnonymous
+	}
+	digest := sha256.Sum256(body)
+	return completeFromHeader(Authorization{PayloadHash: hex.EncodeToString(digest[:])}, request, header, stsScopeSuffix, now)
+}
+
 // ParseForm reads the signature of a POST form. fields has lower-case names.
 func ParseForm(fields map[string]string) (Authorization, error) {
 	switch {
@@ -89,7 +101,7 @@ func ParseForm(fields map[string]string) (Authorization, error) {
 	if _, err := time.Parse(TimeFormat, authorization.timestamp); err != nil {
 		return Authorization{}, fmt.Errorf("%w: x-amz-date %q is not in the format %s", ErrMalformedForm, authorization.timestamp, TimeFormat)
 	}
-	if err := authorization.setFields(fields["x-amz-algorithm"], fields["x-amz-credential"], fields["x-amz-signature"]); err != nil {
+	if err := authorization.setFields(s3ScopeSuffix, fields["x-amz-algorithm"], fields["x-amz-credential"], fields["x-amz-signature"]); err != nil {
 		return Authorization{}, fmt.Errorf("%w: %w", ErrMalformedForm, err)
 	}
 	return authorization, nil
@@ -103,6 +115,10 @@ func parseHeader(request *http.Request, header string, now time.Time) (Authoriza
 		}
 		authorization.PayloadHash = EmptyPayloadHash
 	}
+	return completeFromHeader(authorization, request, header, s3ScopeSuffix, now)
+}
+
+func completeFromHeader(authorization Authorization, request *http.Request, header, scopeSuffix string, now time.Time) (Authorization, error) {
 	signingTime, timestamp, err := parseRequestTime(request.Header)
 	if err != nil {
 		return Authorization{}, err
@@ -120,7 +136,7 @@ func parseHeader(request *http.Request, header string, now time.Time) (Authoriza
 			signatureText = value
 		}
 	}
-	if err := cmp.Or(authorization.setFields(algorithm, credential, signatureText), validateSignedHeaders(authorization.signedHeaders)); err != nil {
+	if err := cmp.Or(authorization.setFields(scopeSuffix, algorithm, credential, signatureText), validateSignedHeaders(authorization.signedHeaders)); err != nil {
 		return Authorization{}, fmt.Errorf("%w: %w", ErrMalformedHeader, err)
 	}
 	if now.Sub(signingTime).Abs() > MaxClockSkew {
@@ -156,7 +172,7 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 	if err != nil {
 		return Authorization{}, fmt.Errorf("%w: X-Amz-Date %q is not in the format %s", ErrMalformedQuery, authorization.timestamp, TimeFormat)
 	}
-	err = cmp.Or(authorization.setFields(query.Get("X-Amz-Algorithm"), query.Get("X-Amz-Credential"), query.Get("X-Amz-Signature")),
+	err = cmp.Or(authorization.setFields(s3ScopeSuffix, query.Get("X-Amz-Algorithm"), query.Get("X-Amz-Credential"), query.Get("X-Amz-Signature")),
 		validateSignedHeaders(authorization.signedHeaders))
 	if err != nil {
 		return Authorization{}, fmt.Errorf("%w: %w", ErrMalformedQuery, err)
@@ -177,7 +193,7 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 
 // setFields validates the fields that all three forms share. a.timestamp is already valid.
 // Its errors reach the trace, so they omit the values, which may be misplaced secrets.
-func (a *Authorization) setFields(algorithm, credential, signatureText string) error {
+func (a *Authorization) setFields(scopeSuffix, algorithm, credential, signatureText string) error {
 	if algorithm != Algorithm {
 		return fmt.Errorf("the algorithm is not %s", Algorithm)
 	}

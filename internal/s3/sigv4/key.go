@@ -34,7 +34,8 @@ const TimeFormat = "20060102T150405Z"
 
 const (
 	scopeDateLength = len("20060102")
-	scopeSuffix     = "/s3/aws4_request"
+	s3ScopeSuffix   = "/s3/aws4_request"
+	stsScopeSuffix  = "/sts/aws4_request"
 	maxCachedKeys   = 16384
 )
 

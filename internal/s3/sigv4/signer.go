@@ -25,7 +25,7 @@ func (s *Signer) getKey(timestamp string) *signingKey {
 	date := timestamp[:scopeDateLength]
 	key := s.currentKey.Load()
 	if key == nil || !strings.HasPrefix(key.scope, date) {
-		key = deriveSigningKey(s.secretKey, date+"/"+s.region+scopeSuffix)
+		key = deriveSigningKey(s.secretKey, date+"/"+s.region+s3ScopeSuffix)
 		s.currentKey.Store(key)
 	}
 	return key

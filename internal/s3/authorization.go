@@ -1,0 +1,207 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
+)
+
+// requirement is a right that confirmAccess checks again.
+type requirement struct {
+	bucket  *clusterpb.Bucket
+	key     string
+	action  policy.Action
+	refusal error
+}
+
+// versionActions holds the actions that a request with a version ID needs instead.
+var versionActions = map[policy.Action]policy.Action{
+	policy.GetObject:           policy.GetObjectVersion,
+	policy.GetObjectAttributes: policy.GetObjectVersionAttributes,
+	policy.GetObjectTagging:    policy.GetObjectVersionTagging,
+	policy.GetObjectACL:        policy.GetObjectVersionACL,
+	policy.PutObjectTagging:    policy.PutObjectVersionTagging,
+	policy.DeleteObjectTagging: policy.DeleteObjectVersionTagging,
+}
+
+func selectAction(action policy.Action, versionID string) policy.Action {
+	if versionID == "" {
+		return action
+	}
+	return cmp.Or(versionActions[action], action)
+}
+
+// authorize sets r.bucket if the principal may perform the operation.
+func (r *request) authorize() error {
+	if r.operation.target == targetService {
+		return nil
+	}
+	bucket := r.clusterMap.FindBucket(r.bucketName)
+	if bucket == nil {
+		return errNoSuchBucket
+	}
+	r.bucket = bucket
+	return r.checkOperation()
+}
+
+func (r *request) checkOperation() error {
+	action, key, versionID := r.operation.action, r.key, r.query.Get("versionId")
+	switch {
+	case r.operation.target == targetService:
+		return nil
+	case r.operation.target == targetListedKeys:
+		if r.evaluate(r.bucket, policy.Request{Action: policy.DeleteObjectVersion, IsAnyKey: true}) == nil {
+			return nil
+		}
+		return r.evaluate(r.bucket, policy.Request{Action: action, IsAnyKey: true})
+	case action == policy.DeleteObject:
+		return r.checkDeletion(key, versionID)
+	case action == policy.GetObjectAttributes:
+		if err := r.checkAction(r.bucket, key, selectAction(policy.GetObject, versionID)); err != nil {
+			return err
+		}
+	case action.IsListing():
+		key = r.query.Get("prefix")
+	}
+	return r.checkAction(r.bucket, key, selectAction(action, versionID))
+}
+
+// confirmAccess applies the revocations and the changes of rights that the gateway has received since it admitted the
+// request. It follows the end of a body, which a client can delay for hours.
+func (r *request) confirmAccess() error {
+	current := r.source.Map()
+	if current == r.clusterMap && !r.isMapFresh {
+		return nil
+	}
+	signer, err := r.findSigner(current)
+	if err != nil {
+		return err
+	}
+	r.accessKey, r.confirmedMap = signer, current
+	if err := r.updatePrincipal(); err != nil {
+		return err
+	}
+	for _, required := range r.requirements {
+		if err := r.checkAction(required.bucket, required.key, required.action); err != nil {
+			return cmp.Or(required.refusal, err)
+		}
+	}
+	return r.checkOperation()
+}
+
+// requireAction is checkAction, which confirmAccess repeats. refusal, unless it is nil, replaces the error.
+func (r *request) requireAction(bucket *clusterpb.Bucket, key string, action policy.Action, refusal error) error {
+	r.requirements = append(r.requirements, requirement{bucket, key, action, refusal})
+	if err := r.checkAction(bucket, key, action); err != nil {
+		return cmp.Or(refusal, err)
+	}
+	return nil
+}
+
+func (r *request) allows(bucket *clusterpb.Bucket, key string, action policy.Action) bool {
+	return r.checkAction(bucket, key, action) == nil
+}
+
+// checkAction takes a nil bucket for one that the principal would own, under the request's bucket name.
+func (r *request) checkAction(bucket *clusterpb.Bucket, key string, action policy.Action) error {
+	return r.evaluate(bucket, policy.Request{Action: action, Key: key})
+}
+
+// evaluate completes partial, and returns nil if it is allowed.
+func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (err error) {
+	partial.Principal, partial.Context = r.principal, r
+	partial.Bucket = policy.Bucket{Name: r.bucketName, Owner: r.principal.Owner}
+	if bucket != nil {
+		if r.confirmedMap != nil && r.confirmedMap.Buckets[bucket.Id].GetAccess().GetVersion() > bucket.Access.GetVersion() {
+			bucket = r.confirmedMap.Buckets[bucket.Id]
+		}
+		partial.Bucket = policy.Bucket{Name: bucket.Name, Owner: bucket.Owner, RestrictsPublicPolicy: bucket.Access.GetPublicAccessBlock().GetRestrictPublicBuckets()}
+		if partial.Bucket.Policy, err = r.getCompiledPolicy(bucket); err != nil {
+			return err
+		}
+	}
+	switch policy.Evaluate(&partial) {
+	case policy.Allowed:
+		return nil
+	case policy.ExplicitlyDenied:
+		return errAccessDenied.withMessage("A policy denies %v.", partial.Action)
+	case policy.NotAllowedByKey:
+		if len(r.accessKey.Scopes) > 0 && !partial.Action.IsScopeable() {
+			return errAccessDenied.withMessage("%v requires an access key without scopes.", partial.Action)
+		}
+		return errAccessDenied.withMessage("No scope or policy of the access key or role allows %v here.", partial.Action)
+	case policy.NotAllowedBySession:
+		return errAccessDenied.withMessage("The session policy does not allow %v here.", partial.Action)
+	default:
+		return errAccessDenied
+	}
+}
+
+// getCompiledPolicy returns nil if bucket has no policy.
+func (r *request) getCompiledPolicy(bucket *clusterpb.Bucket) (*policy.Policy, error) {
+	if bucket.Access.GetPolicy() == "" {
+		return nil, nil
+	}
+	return r.bucketPolicies.getPolicy(bucket.Access, func() (*policy.Policy, error) { return policy.ParseBucketPolicy(bucket.Name, bucket.Access.Policy) })
+}
+
+// isBucketInScope reports whether the access key has no scopes, or one in bucket, which its owner owns.
+func (r *request) isBucketInScope(bucket *clusterpb.Bucket) bool {
+	principal := policy.Principal{Owner: r.principal.Owner, KeyPolicy: r.principal.KeyPolicy}
+	request := policy.Request{Principal: principal, Action: policy.HeadBucket, Bucket: policy.Bucket{Name: bucket.Name, Owner: bucket.Owner}}
+	return len(r.accessKey.Scopes) == 0 || policy.Evaluate(&request) == policy.Allowed
+}
+
+// hideAbsence returns err, unless that would tell a principal that cannot list key that it does not exist.
+func (r *request) hideAbsence(bucket *clusterpb.Bucket, key string, err error) error {
+	isOwnScope := len(r.accessKey.GetScopes()) > 0 && r.claims == nil && bucket.Access.GetPolicy() == ""
+	if !errors.Is(err, object.ErrNoSuchKey) || isOwnScope || r.allows(bucket, key, policy.ListBucket) {
+		return err
+	}
+	return errAccessDenied.withMessage("Access denied. Without s3:ListBucket, an absent key has this answer too.")
+}
+
+// GetConditionValue implements policy.Context.
+func (r *request) GetConditionValue(key policy.Key) string {
+	switch key {
+	case policy.KeySourceIP:
+		host, _, _ := net.SplitHostPort(r.http.RemoteAddr) // No address matches the empty host of an error.
+		return host
+	case policy.KeySecureTransport:
+		return strconv.FormatBool(r.http.TLS != nil)
+	case policy.KeyReferer:
+		return r.getHeader("Referer")
+	case policy.KeyUserAgent:
+		return r.getHeader("User-Agent")
+	case policy.KeyDelimiter:
+		return r.query.Get("delimiter")
+	case policy.KeyACL:
+		return strings.ToLower(cmp.Or(r.formFields["acl"], r.getRequestValue("X-Amz-Acl", "x-amz-acl")))
+	case policy.KeyEncryption:
+		if r.query.Has("uploadId") && r.store.CanEncrypt() { // Only the creation of an upload carries the header.
+			return encryptionAlgorithm
+		}
+		return r.getRequestValue(encryptionHeader, "x-amz-server-side-encryption")
+	default:
+		return ""
+	}
+}
+
+// getRequestValue returns a header, also if a form or a presigner has moved it. checkHeaders refuses differing values.
+func (r *request) getRequestValue(canonicalName, lowerName string) string {
+	if r.formFields != nil {
+		return r.formFields[lowerName]
+	}
+	for _, parameter := range r.query {
+		if strings.EqualFold(parameter.Name, lowerName) {
+			return parameter.Value
+		}
+	}
+	return r.getHeader(canonicalName)
+}
