@@ -8,7 +8,7 @@ linters:
       rules:
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
@@ -19,7 +19,7 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
         interfaces:
           list-mode: lax
-          files: ["!$test", "**/internal/{object,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{object,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/recovery, desc: it is in a higher layer}
@@ -31,6 +31,7 @@ linters:
           files: ["!$test", "**/internal/{index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/feed, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/lifecycle, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/maintenance, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}

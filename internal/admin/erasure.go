@@ -37,6 +37,7 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 		}
 		header := m.Header.CloneVT()
 		header.ErasureRequestedMs = s.Now().Add(cluster.ErasureRequestDelay).UnixMilli()
+		header.ErasureWaitsForFeeds = header.HasFeeds
 		header.CompletedErasureMs = 0 // A wrong clock may have dated it after this request.
 		header.CheckpointRequestedMs = header.ErasureRequestedMs
 		return &clusterpb.MapUpdate{Header: header}, nil

@@ -68,6 +68,7 @@ func checkProtectivePeriods(ctx context.Context, current, next *clusterpb.Settin
 	return cmp.Or(
 		requireCertificate(ctx, next.QuarantinePeriodMs < current.QuarantinePeriodMs, "shortening quarantine_period"),
 		requireCertificate(ctx, next.ErasurePeriodMs < current.ErasurePeriodMs, "shortening erasure_period"),
+		requireCertificate(ctx, next.FeedRetentionMs < current.FeedRetentionMs, "shortening feed_retention"),
 		requireCertificate(ctx, next.AbandonedUploadAgeMs < current.AbandonedUploadAgeMs, "shortening abandoned_upload_age"),
 		requireCertificate(ctx, next.NodeDownTimeoutMs < current.NodeDownTimeoutMs, "shortening node_down_timeout"),
 		requireCertificate(ctx, next.RebuildDelayMs < current.RebuildDelayMs, "shortening rebuild_delay"),

@@ -160,7 +160,7 @@ func Run(ctx context.Context, config Config) (*result.Result, error) {
 	if err := config.normalize(); err != nil {
 		return nil, err
 	}
-	clientConfig, err := config.Target.newClientConfig(config.Timeout)
+	clientConfig, err := config.Target.NewClientConfig(config.Timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ type readBacker struct {
 // history of those requests to output. history.Check then verifies the responses.
 func ReadBack(ctx context.Context, config ReadBackConfig, histories []history.History, output io.Writer) error {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
-	clientConfig, err := config.Target.newClientConfig(config.Timeout)
+	clientConfig, err := config.Target.NewClientConfig(config.Timeout)
 	if err != nil {
 		return err
 	}

@@ -72,8 +72,8 @@ func (t Target) WithDefaults(defaults Target) Target {
 	return t
 }
 
-// newClientConfig checks that the target is complete.
-func (t Target) newClientConfig(timeout time.Duration) (s3client.Config, error) {
+// NewClientConfig checks that the target is complete.
+func (t Target) NewClientConfig(timeout time.Duration) (s3client.Config, error) {
 	config := s3client.Config{Endpoints: t.Endpoints, Region: cmp.Or(t.Region, "us-east-1"), Bucket: t.Bucket,
 		AccessKey: t.AccessKey, SecretKey: t.SecretKey, Timeout: cmp.Or(timeout, DefaultTimeout)}
 	switch {

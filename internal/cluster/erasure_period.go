@@ -54,7 +54,7 @@ func (m *Map) ComputeErasureCutoff(nowMs int64) int64 {
 	if !m.HasErasurePeriod() {
 		return 0
 	}
-	cutoffMs := nowMs - ComputeErasureCycleMs(m.Settings())
+	cutoffMs := nowMs - ComputeErasureCycleMs(m.Settings()) + m.computeFeedDelayMs()
 	if m.Header.ErasureRequestedMs > nowMs {
 		return cutoffMs
 	}

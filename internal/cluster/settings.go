@@ -32,6 +32,7 @@ func DefaultSettings() *clusterpb.Settings {
 		MaxConcurrentMoves:       256,
 		CheckpointPeriodMs:       (7 * day).Milliseconds(),
 		ErasurePeriodMs:          (30 * day).Milliseconds(),
+		FeedRetentionMs:          DefaultFeedRetentionMs,
 		RepackAgeMs:              (6 * time.Hour).Milliseconds(),
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 // isGatedDuration reports whether the named duration is zero in a cluster of an earlier version. It cannot be set to zero.
 func isGatedDuration(name string) bool {
-	return name == "repack_age" || name == "checkpoint_period" || name == "erasure_period" || name == "rebuild_deadline"
+	return name == "repack_age" || name == "checkpoint_period" || name == "erasure_period" || name == "rebuild_deadline" || name == "feed_retention"
 }
 
 // Setting is the name of a run-time setting and its value, in the syntax that SetSetting accepts.

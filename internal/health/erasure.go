@@ -78,9 +78,23 @@ func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
 	return locations
 }
 
+// listFeedLocations returns one location for all feeds, if the cluster has had any.
+func (s *Snapshot) listFeedLocations() []erasureLocation {
+	if !s.Header.HasFeeds {
+		return nil
+	}
+	location := erasureLocation{kind: clusterpb.ErasureReport_FEEDS, name: "all buckets", node: s.FindFeedCleaner()}
+	for _, report := range s.heartbeats[location.node.GetId()].GetErasureReports() {
+		if report.Kind == location.kind {
+			location.report = report
+		}
+	}
+	return []erasureLocation{location}
+}
+
 // addErasureFindings leaves the locations without a report to the findings for their nodes.
 func (s *Snapshot) addErasureFindings(findings *findingList) {
-	for _, location := range s.listErasureLocations() {
+	for _, location := range append(s.listErasureLocations(), s.listFeedLocations()...) {
 		if deadlineMs := location.report.GetDeadlineMs(); deadlineMs != 0 && deadlineMs < s.Now.UnixMilli() {
 			described := location.describe()
 			findings.add(erasureOverdue, "%s of %s: %s", described.Kind, described.Name, described.Detail)
@@ -93,7 +107,12 @@ func (s *Snapshot) DescribeErasure() adminapi.Erasure {
 	deletedBeforeMs := max(s.Header.ErasureRequestedMs, s.Now.UnixMilli()-s.Settings().ErasurePeriodMs)
 	erasure := adminapi.Erasure{DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Remaining: []adminapi.ErasureLocation{}, Removed: []adminapi.ErasureLocation{}}
 	for _, location := range s.listErasureLocations() {
-		if location.getErasedBeforeMs() < deletedBeforeMs {
+		if location.getErasedBeforeMs() < max(deletedBeforeMs, s.Now.UnixMilli()-s.ComputeLocationErasurePeriodMs()) {
+			erasure.Remaining = append(erasure.Remaining, location.describe())
+		}
+	}
+	for _, location := range s.listFeedLocations() {
+		if s.Header.ErasureWaitsForFeeds || location.getErasedBeforeMs() < s.Now.UnixMilli()-s.Settings().ErasurePeriodMs {
 			erasure.Remaining = append(erasure.Remaining, location.describe())
 		}
 	}

@@ -54,13 +54,13 @@ func (c *Client) ReconcileBucket(ctx context.Context, bucketID uint64) (exists b
 	return false, err
 }
 
-// ReadConfiguration returns the latest configuration with versioning that any range of a bucket enforces, or nil.
+// ReadConfiguration returns the latest configuration with versioning or a feed that any range of a bucket enforces, or nil.
 // It has object lock if any range has.
 func (c *Client) ReadConfiguration(ctx context.Context, bucketID uint64) (*indexpb.BucketConfiguration, error) {
 	var latest *indexpb.BucketConfiguration
 	err := c.readBucketStates(ctx, indexkey.BucketSpan(bucketID), true, func(state *indexpb.Details) {
 		configuration := state.GetConfiguration()
-		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF {
+		if configuration.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF || configuration.GetFeed() != nil {
 			if configuration.Version > latest.GetVersion() {
 				latest, configuration = configuration, latest
 			}

@@ -160,7 +160,7 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 	buildFinish := func(key []byte) *operation { return buildFinishOperation(key, decision) }
 	err = c.visitRanges(ctx, indexkey.BucketSpan(bucketID), buildFinish, func(op *operation) *operation {
 		released = append(released, op.result.Released...)
-		if op.result.Details.GetHasUploads() {
+		if op.result.Details.GetHasUploads() || op.result.Details.GetHasOutboxRows() {
 			return buildFinish(op.key)
 		}
 		return nil

@@ -38,8 +38,8 @@ var (
 	ErrBucketNotEmpty = errors.New("bucket is not empty")
 	// ErrBucketVersioned means that Delete or ReplaceMetadata would destroy a version.
 	ErrBucketVersioned = errors.New("bucket is versioned")
-	// ErrStaleConfiguration means that the range has another configuration than the one whose rule an expiry applies.
-	ErrStaleConfiguration = errors.New("bucket has another lifecycle configuration")
+	// ErrStaleConfiguration means that the range has another configuration than the one whose lifecycle rule or feed the request names.
+	ErrStaleConfiguration = errors.New("bucket has another configuration")
 	// ErrLocked means that a retention or a legal hold of the version forbids the mutation.
 	ErrLocked = errors.New("version is locked")
 	// ErrObjectLockDisabled means that the mutation has a lock, and the bucket allows none.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Conditions restrict a mutation to a state of the current object. The zero value has none.
@@ -25,6 +26,8 @@ type Conditions struct {
 	KeepsNoncurrentNullVersion bool
 	// ExpectsVersionID, if not nil, fails with ErrStaleConfiguration unless it tells whether versioning is enabled.
 	ExpectsVersionID *bool
+	// Origin restricts nothing. Put passes it to the feed.
+	Origin indexpb.FeedEvent_Origin
 
 	// The remaining fields relax the lock of a version, and need release.ObjectLock. A retention applies
 	// unless it ends by ReachedTime, or is in governance mode and BypassesGovernance is set.
@@ -33,7 +36,7 @@ type Conditions struct {
 }
 
 func (c *Client) encodeConditions(conditions Conditions) *indexpb.Arguments {
-	if conditions == (Conditions{}) {
+	if conditions == (Conditions{Origin: conditions.Origin}) {
 		return nil
 	}
 	return c.buildArguments(conditions)
@@ -63,7 +66,11 @@ type WriteResult struct {
 // those of the key's other versions. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
 func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (WriteResult, error) {
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)})
+	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)}
+	if conditions.Origin != indexpb.FeedEvent_REQUEST && c.config.Source.Map().Supports(release.Feeds) {
+		mutation.Origin = conditions.Origin
+	}
+	return c.writeObject(ctx, key, epoch, object, mutation)
 }
 
 func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (WriteResult, error) {

@@ -14,9 +14,15 @@ import (
 // version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
 func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
 	arguments := &indexpb.Arguments{Configuration: indexpb.NewBucketConfiguration(bucket)}
-	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(key []byte) *operation {
+	buildOperation := func(key []byte) *operation {
 		return newCommandOperation(indexpb.Mutation_CONFIGURE_BUCKET, key, arguments)
-	}, nil)
+	}
+	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), buildOperation, func(op *operation) *operation {
+		if op.result.Details.GetHasOutboxRows() {
+			return buildOperation(op.key)
+		}
+		return nil
+	})
 	if err != nil {
 		return fmt.Errorf("%w: configure bucket %d: %s", ErrOutcomeUnknown, bucket.Id, err.Error())
 	}

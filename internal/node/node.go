@@ -33,6 +33,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
@@ -60,6 +61,7 @@ type Node struct {
 	Store        *object.Store
 	SystemBucket systembucket.Bucket
 	Destinations *destination.Registry
+	Feeds        *feed.Service
 
 	cluster     *config.Cluster
 	self        *config.Node

@@ -186,8 +186,10 @@ func (n *Node) startGateway() error {
 	n.SystemBucket = systembucket.New(n.Store)
 	n.Destinations = &destination.Registry{Source: n.Control, Keys: keys}
 	n.startConfigurationRetries()
-	n.startJobs()
+	n.startFeeds()
+	n.startJobs(n.Feeds.ListJobs, n.newDeliverer().ListJobs)
 	options := s3.Options{
+		Feeds: n.Feeds, IsStopping: n.isStopping.Load,
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,

@@ -83,7 +83,7 @@ func selectParts(stored []*indexpb.Part, listed []Part) ([]*indexpb.Part, error)
 		for len(stored) > 0 && int(stored[0].Number) < part.Number {
 			stored = stored[1:]
 		}
-		if len(stored) == 0 || int(stored[0].Number) != part.Number || formatETag(stored[0].Etag, 0) != part.ETag ||
+		if len(stored) == 0 || int(stored[0].Number) != part.Number || FormatETag(stored[0].Etag, 0) != part.ETag ||
 			!matchesChecksum(part.Checksum, stored[0].ChecksumAlgorithm, stored[0].Checksum) {
 			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, part.Number)
 		}
@@ -162,5 +162,5 @@ func computeCompletionETag(parts []Part) string {
 		}
 		etag.Write(digest)
 	}
-	return formatETag(etag.Sum(nil), uint32(len(parts)))
+	return FormatETag(etag.Sum(nil), uint32(len(parts)))
 }

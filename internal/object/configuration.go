@@ -16,7 +16,8 @@ import (
 // configurationTimeout bounds a change that visits every range of a bucket.
 const configurationTimeout = 6 * stepTimeout
 
-// ConfigureBucket lets modify change the versioning state, the lifecycle rules or the object lock of a bucket.
+// ConfigureBucket lets modify change the versioning state, the lifecycle rules, the object lock or the feed of a bucket.
+// A feed without an ID gets one.
 //
 // Control orders concurrent changes by giving each a higher configuration version. The ranges enforce the
 // configuration, so the change is complete only when ApplyConfiguration has copied it to all of them.
@@ -31,6 +32,9 @@ func (s *Store) ConfigureBucket(ctx context.Context, bucketID uint64, modify fun
 		modify(bucket)
 		// The time keeps the version above those in the ranges even if control was recovered to an earlier state.
 		bucket.ConfigurationVersion = max(bucket.ConfigurationVersion+1, uint64(now.UnixMilli()))
+		if bucket.Feed != nil && bucket.Feed.Id == 0 {
+			bucket.Feed.Id = bucket.ConfigurationVersion
+		}
 	})
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func (s *Store) List(ctx context.Context, query ListQuery) (ListPage, error) {
 			page.Entries[i] = ListEntry{Key: entry.Key, IsCommonPrefix: entry.IsCommonPrefix}
 			if !entry.IsCommonPrefix {
 				page.Entries[i].Size = int64(entry.Size)
-				page.Entries[i].ETag = formatETag(entry.ETag[:], entry.PartCount)
+				page.Entries[i].ETag = FormatETag(entry.ETag[:], entry.PartCount)
 				page.Entries[i].Modified = time.UnixMilli(entry.ModifiedMs)
 				page.Entries[i].Checksum = decodeChecksum(entry.ChecksumAlgorithm, entry.ChecksumType, nil)
 			}

@@ -37,13 +37,14 @@ func parseETag(text string) *indexpb.ETag {
 	// A malformed component fails the comparison with text below.
 	digest, _ := hex.DecodeString(digestText)
 	partCount, _ := strconv.ParseUint(partCountText, 10, 32)
-	if len(digest) != md5.Size || formatETag(digest, uint32(partCount)) != text {
+	if len(digest) != md5.Size || FormatETag(digest, uint32(partCount)) != text {
 		return &indexpb.ETag{Digest: []byte{0}} // No object has a digest of this length.
 	}
 	return &indexpb.ETag{Digest: digest, PartCount: uint32(partCount)}
 }
 
-func formatETag(digest []byte, partCount uint32) string {
+// FormatETag returns the unquoted ETag of an object.
+func FormatETag(digest []byte, partCount uint32) string {
 	var storage [2*md5.Size + 11]byte
 	text := hex.AppendEncode(storage[:0], digest)
 	if partCount > 0 {
@@ -75,7 +76,7 @@ func decodeChecksum(algorithm, checksumType uint32, digest []byte) checksum.Valu
 func decodeInfo(row *indexpb.Object, headers []Header, configurationVersion uint64) Info {
 	info := Info{
 		Size:      int64(row.Size),
-		ETag:      formatETag(row.Etag, row.PartCount),
+		ETag:      FormatETag(row.Etag, row.PartCount),
 		Modified:  time.UnixMilli(row.ModifiedMs),
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
 		Metadata:  Metadata{ContentType: row.ContentType, Headers: headers, Tags: row.Tags},
@@ -99,7 +100,7 @@ func decodePart(row *indexpb.Part) Part {
 	return Part{
 		Number:      int(row.Number),
 		Size:        int64(row.Size),
-		ETag:        formatETag(row.Etag, 0),
+		ETag:        FormatETag(row.Etag, 0),
 		Modified:    time.UnixMilli(row.ModifiedMs),
 		Checksum:    decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), row.Checksum),
 		IsEncrypted: len(row.Envelope) > 0,

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
 // Size limits, in bytes.
@@ -102,6 +103,8 @@ type Content struct {
 	// ExpectsVersionID, if not nil, makes Put fail with ErrVersioningChanged unless it tells whether the object gets
 	// that ID.
 	ExpectsVersionID *bool
+	// Origin tells the feed which kind of request wrote the object.
+	Origin indexpb.FeedEvent_Origin
 	// isPart means that the locators will share a row with those of other parts.
 	isPart bool
 }

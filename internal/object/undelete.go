@@ -63,7 +63,7 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 	}
 	row.ModifiedMs = now.UnixMilli()
 	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
-		result, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites, KeepsNoncurrentNullVersion: true})
+		result, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites, KeepsNoncurrentNullVersion: true, Origin: indexpb.FeedEvent_UNDELETE})
 		s.reportGarbage(result.Released)
 		isStored = err == nil
 		if errors.Is(err, index.ErrConditionFailed) {

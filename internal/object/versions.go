@@ -93,7 +93,7 @@ func decodeListedVersion(listed *indexpb.ListedVersion) ListEntry {
 		return ListEntry{Key: listed.Key, IsCommonPrefix: true}
 	}
 	return ListEntry{
-		Key: listed.Key, Size: int64(row.Size), ETag: formatETag(row.Etag, row.PartCount), Modified: time.UnixMilli(row.ModifiedMs),
+		Key: listed.Key, Size: int64(row.Size), ETag: FormatETag(row.Etag, row.PartCount), Modified: time.UnixMilli(row.ModifiedMs),
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, nil),
 		VersionID: row.FormatVersionID(), IsNoncurrent: !listed.IsLatest, IsDeleteMarker: row.IsDeleteMarker, versionNumber: row.VersionNumber,
 	}

@@ -13,7 +13,7 @@ import (
 // Put stores content and returns after the index commit.
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
 	indexConditions := conditions.toIndex()
-	indexConditions.ExpectsVersionID = content.ExpectsVersionID
+	indexConditions.ExpectsVersionID, indexConditions.Origin = content.ExpectsVersionID, content.Origin
 	var row *indexpb.Object
 	var result index.WriteResult
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {

@@ -92,6 +92,9 @@ var (
 	PutBucketCORS                    = defineAction("PutBucketCORS", flagOwnerOnly, rightWrite)
 	GetBucketTagging                 = defineAction("GetBucketTagging", 0, rightAny)
 	PutBucketTagging                 = defineAction("PutBucketTagging", flagOwnerOnly, rightWrite)
+	GetBucketNotification            = defineAction("GetBucketNotification", 0, rightAny)
+	PutBucketNotification            = defineAction("PutBucketNotification", flagOwnerOnly, 0)
+	ListenBucketNotification         = defineAction("ListenBucketNotification", flagListing, rightRead)
 	GetBucketACL                     = defineAction("GetBucketAcl", 0, rightAny)
 	PutBucketACL                     = defineAction("PutBucketAcl", flagOwnerOnly, rightWrite)
 

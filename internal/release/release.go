@@ -117,6 +117,9 @@ const SkippedShards = Release050
 // Policies adds the policies of buckets and access keys, the public access block, roles, sessions and allow_anonymous_reads.
 const Policies = Release050
 
+// Feeds adds the outboxes of ranges with their commands and reads, the feeds and notification rules of buckets, and feed_retention.
+const Feeds = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

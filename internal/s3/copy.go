@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/policy"
@@ -236,7 +237,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	}
 	return write(object.Content{
 		Client: r.identifyClient(), Body: body, Size: selected.length,
-		VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID),
+		VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID), Origin: feed.OriginCopy,
 	})
 }
 

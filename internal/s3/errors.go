@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
@@ -123,6 +124,12 @@ var errorTranslations = [...]struct {
 	{object.ErrLocked, errLocked},
 	{object.ErrObjectLockDisabled, errObjectLockDisabled},
 	{object.ErrRetentionUndecided, errSlowDown.withMessage("The version has a lock, and the gateway cannot confirm whether its retention has ended.")},
+	{feed.ErrNoFeed, errNoSuchFeed},
+	{feed.ErrRequired, errFeedInUse},
+	{feed.ErrReset, errFeedReset},
+	{feed.ErrCursorExpired, errCursorExpired},
+	{feed.ErrInvalidCursor, errInvalidArgument},
+	{feed.ErrUnsupported, errNotImplemented},
 	{cluster.ErrObjectLockConflict, errInvalidBucketState},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},

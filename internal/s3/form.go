@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
@@ -48,6 +49,7 @@ func (r *request) postObject() error {
 	}
 	r.payload.minBytes, r.payload.maxBytes = policy.minBytes, policy.maxBytes
 	r.payload.errTooLarge = errEntityTooLarge.withMessage("The file exceeds the policy's limit of %d bytes.", policy.maxBytes)
+	content.Origin = feed.OriginPost
 	info, err := r.storeObject(content, metadata)
 	if err != nil {
 		return err

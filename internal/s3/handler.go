@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption/keyring"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
@@ -28,6 +29,8 @@ type handler struct {
 	keys              *keyring.Cache
 	source            cluster.Source
 	buckets           cluster.BucketTable
+	feeds             *feed.Service
+	isStopping        func() bool
 	region            string
 	domains           []string
 	now               func() time.Time
@@ -74,6 +77,7 @@ func newHandler(options Options) *handler {
 	h.identities.OnFetchError = func(providerURL string, err error) {
 		h.logger.Warn("fetch the keys of an identity provider", "oidc_issuer", providerURL, "error", err)
 	}
+	h.feeds, h.isStopping = options.Feeds, options.IsStopping
 	if h.now == nil {
 		h.now = time.Now
 	}

@@ -32,7 +32,7 @@ var parameterRules = map[string]parameterRule{
 	"partNumber": {operations: []string{"GetObject", "HeadObject", "UploadPart", "UploadPartCopy"}, errEmpty: errInvalidArgument},
 	"uploadId":   {operations: []string{"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListParts"}, errEmpty: errNoSuchUpload},
 
-	"prefix":             {operations: slices.Concat(keyListings, []string{"ListBuckets"})},
+	"prefix":             {operations: slices.Concat(keyListings, []string{"ListBuckets", "GetBucketFeed", "ListenBucketNotification"})},
 	"delimiter":          {operations: keyListings},
 	"encoding-type":      {operations: slices.Concat(keyListings, []string{"ListParts"}), values: []string{"url"}},
 	"max-keys":           {operations: objectListings},

@@ -129,15 +129,17 @@ func findSubresource(method string, query sigv4.Query) string {
 		case name == "x-id" || rule.errEmpty != nil || sigv4.IsHoistedHeader(name):
 		case !isRead || slices.Contains(readSubresources, name):
 			names = append(names, name)
+		case slices.Contains(feedParameters, name) && (query.Has("events") || query.Has("feed")):
 		case !hasRule && parameter.Value == "" && !strings.HasPrefix(name, "response-"):
 			names = append(names, name)
 		}
 	}
-	return strings.Join(names, "&")
+	// Only the sub-resource events may be repeated.
+	return strings.Join(slices.CompactFunc(names, func(a, b string) bool { return a == "events" && a == b }), "&")
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "policyStatus", "publicAccessBlock", "ownershipControls", "object-lock", "retention", "legal-hold"}
+var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "policyStatus", "publicAccessBlock", "ownershipControls", "object-lock", "retention", "legal-hold", "notification", "feed", "events"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -225,6 +227,18 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"GetBucketAcl", (*request).getBucketACL, targetAddress, policy.GetBucketACL}
 	case routeKey{http.MethodPut, "acl"}:
 		return operation{"PutBucketAcl", (*request).putBucketACL, targetAddress, policy.PutBucketACL}
+	case routeKey{http.MethodGet, "notification"}:
+		return operation{"GetBucketNotification", (*request).getBucketNotification, targetAddress, policy.GetBucketNotification}
+	case routeKey{http.MethodPut, "notification"}:
+		return operation{"PutBucketNotification", (*request).putBucketNotification, targetAddress, policy.PutBucketNotification}
+	case routeKey{http.MethodGet, "events"}:
+		return operation{"ListenBucketNotification", (*request).listenBucketNotification, targetAddress, policy.ListenBucketNotification}
+	case routeKey{http.MethodGet, "feed"}:
+		return operation{"GetBucketFeed", (*request).getBucketFeed, targetAddress, policy.ListenBucketNotification}
+	case routeKey{http.MethodPut, "feed"}:
+		return operation{"PutBucketFeed", (*request).putBucketFeed, targetAddress, policy.PutBucketNotification}
+	case routeKey{http.MethodDelete, "feed"}:
+		return operation{"DeleteBucketFeed", (*request).deleteBucketFeed, targetAddress, policy.PutBucketNotification}
 	case routeKey{http.MethodPost, "delete"}:
 		return operation{"DeleteObjects", (*request).deleteObjects, targetListedKeys, policy.DeleteObject}
 	case routeKey{http.MethodPost, ""}:

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/encryption/keyring"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
@@ -35,6 +36,9 @@ type Options struct {
 	Keys    *keyring.Cache
 	Source  cluster.Source
 	Buckets cluster.BucketTable
+	Feeds   *feed.Service
+	// IsStopping is required with Feeds. It ends the requests that wait for events.
+	IsStopping func() bool
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
 	CheckAuthority func() error
 	// ConfirmArchive returns nil once a metadata recovery would keep every committed change of control. Policy changes require it.

@@ -68,6 +68,13 @@ func (u Usage) LogLoad(measured *result.Result) {
 	log.Print(FormatLatencyReport(measured.SumSeconds(0, len(measured.Timeline)), u.metricGrowth))
 }
 
+// FormatProcessorTime returns one line with the CPU time of each role, divided by unitCount.
+func (u Usage) FormatProcessorTime(unit string, unitCount float64) string {
+	gateway, index, storage := u.processorSeconds[config.RoleGateway], u.processorSeconds[config.RoleIndex], u.processorSeconds[config.RoleStorage]
+	scale := 1e6 / unitCount
+	return fmt.Sprintf("%.0f µs per %s: gateway %.0f, index %.0f, storage %.0f", scale*(gateway+index+storage), unit, scale*gateway, scale*index, scale*storage)
+}
+
 // Log logs the usage divided by unitCount.
 func (u Usage) Log(unit string, unitCount float64) {
 	var totalMicroseconds float64

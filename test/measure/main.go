@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/test/measure/aged"
 	"github.com/tristore/tristore/test/measure/collection"
 	"github.com/tristore/tristore/test/measure/cost"
+	"github.com/tristore/tristore/test/measure/feed"
 	"github.com/tristore/tristore/test/measure/growth"
 	"github.com/tristore/tristore/test/measure/operations"
 	"github.com/tristore/tristore/test/measure/outage"
@@ -30,6 +31,7 @@ var subcommands = []struct {
 	{"aged", "operations on every index range of a five-year-old bucket", aged.Main},
 	{"collection", "passes of garbage collection and of the audit", collection.Main},
 	{"cost", "CPU time of each role per PUT, and pauses of a leader or a site", cost.Main},
+	{"feed", "CPU time per PUT and delivery latency of a feed with one webhook", feed.Main},
 	{"growth", "rebalancing and draining under load", growth.Main},
 	{"operations", "S3 operations that tristore bench does not send", operations.Main},
 	{"outage", "a month without a site, with the work of its operator", outage.Main},

@@ -425,7 +425,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ErasureReport_Kind int32
@@ -437,17 +437,19 @@ const (
 	ErasureReport_MOVED_FILES      ErasureReport_Kind = 3 // The node's shard files whose slots belong to other drives.
 	ErasureReport_INDEX_STORE      ErasureReport_Kind = 4
 	ErasureReport_SET_ASIDE_STORES ErasureReport_Kind = 5
+	ErasureReport_FEEDS            ErasureReport_Kind = 150 // The segments and outboxes of all buckets, until their deletion. Needs release.Feeds.
 )
 
 // Enum value maps for ErasureReport_Kind.
 var (
 	ErasureReport_Kind_name = map[int32]string{
-		0: "EXTENTS",
-		1: "RECOVERY_EXTENTS",
-		2: "STRAY_FILES",
-		3: "MOVED_FILES",
-		4: "INDEX_STORE",
-		5: "SET_ASIDE_STORES",
+		0:   "EXTENTS",
+		1:   "RECOVERY_EXTENTS",
+		2:   "STRAY_FILES",
+		3:   "MOVED_FILES",
+		4:   "INDEX_STORE",
+		5:   "SET_ASIDE_STORES",
+		150: "FEEDS",
 	}
 	ErasureReport_Kind_value = map[string]int32{
 		"EXTENTS":          0,
@@ -456,6 +458,7 @@ var (
 		"MOVED_FILES":      3,
 		"INDEX_STORE":      4,
 		"SET_ASIDE_STORES": 5,
+		"FEEDS":            150,
 	}
 )
 
@@ -483,7 +486,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -863,8 +866,11 @@ type Header struct {
 	// It needs cluster version 5.
 	UnarchivedBeforeMs int64 `protobuf:"varint,48,opt,name=unarchived_before_ms,json=unarchivedBeforeMs,proto3" json:"unarchived_before_ms,omitempty"`
 	// Whatever was deleted before this time is erased, whatever the period.
-	ErasureRequestedMs int64         `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
-	ClockHistory       *ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"` // It needs cluster version 5.
+	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
+	HasFeeds           bool  `protobuf:"varint,150,opt,name=has_feeds,json=hasFeeds,proto3" json:"has_feeds,omitempty"` // A bucket has had a feed. This field and the next need release.Feeds.
+	// Feeds may have events from before erasure_requested_ms. Once they have none, control repeats the request.
+	ErasureWaitsForFeeds bool          `protobuf:"varint,151,opt,name=erasure_waits_for_feeds,json=erasureWaitsForFeeds,proto3" json:"erasure_waits_for_feeds,omitempty"`
+	ClockHistory         *ClockHistory `protobuf:"bytes,71,opt,name=clock_history,json=clockHistory,proto3" json:"clock_history,omitempty"` // It needs cluster version 5.
 	// The last erasure_requested_ms that was proved complete in this incarnation. It needs cluster version 5.
 	CompletedErasureMs int64 `protobuf:"varint,81,opt,name=completed_erasure_ms,json=completedErasureMs,proto3" json:"completed_erasure_ms,omitempty"`
 	// The recovery of recovery_incarnation has yet to reconcile the buckets and their rows. It needs cluster version 5.
@@ -1063,6 +1069,20 @@ func (x *Header) GetErasureRequestedMs() int64 {
 		return x.ErasureRequestedMs
 	}
 	return 0
+}
+
+func (x *Header) GetHasFeeds() bool {
+	if x != nil {
+		return x.HasFeeds
+	}
+	return false
+}
+
+func (x *Header) GetErasureWaitsForFeeds() bool {
+	if x != nil {
+		return x.ErasureWaitsForFeeds
+	}
+	return false
 }
 
 func (x *Header) GetClockHistory() *ClockHistory {
@@ -1295,6 +1315,7 @@ type Settings struct {
 	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
 	RebuildDeadlineMs        int64                  `protobuf:"varint,70,opt,name=rebuild_deadline_ms,json=rebuildDeadlineMs,proto3" json:"rebuild_deadline_ms,omitempty"`                      // Time within which a slot is rebuilt on saturated links. Zero only before cluster version 6.
+	FeedRetentionMs          int64                  `protobuf:"varint,150,opt,name=feed_retention_ms,json=feedRetentionMs,proto3" json:"feed_retention_ms,omitempty"`                           // Time for which a feed keeps an event. Zero only before cluster version 6.
 	ErasurePeriodMs          int64                  `protobuf:"varint,50,opt,name=erasure_period_ms,json=erasurePeriodMs,proto3" json:"erasure_period_ms,omitempty"`                            // Greatest time for which drives hold a deleted object. Zero only before cluster version 4.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
@@ -1508,6 +1529,13 @@ func (x *Settings) GetRepackGroupWidth() uint32 {
 func (x *Settings) GetRebuildDeadlineMs() int64 {
 	if x != nil {
 		return x.RebuildDeadlineMs
+	}
+	return 0
+}
+
+func (x *Settings) GetFeedRetentionMs() int64 {
+	if x != nil {
+		return x.FeedRetentionMs
 	}
 	return 0
 }
@@ -2495,7 +2523,7 @@ type Bucket struct {
 	CorsXml                     []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
 	Versioning                  Versioning             `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
 	LifecycleRules              []*LifecycleRule       `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
-	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning, lifecycle_rules or object_lock.
+	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning, lifecycle_rules, object_lock or feed.
 	AppliedConfigurationVersion uint64                 `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
 	Tags                        []*Tag                 `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The lifecycle configuration's x-amz-transition-default-minimum-object-size.
@@ -2503,10 +2531,12 @@ type Bucket struct {
 	// The name under which the bucket was deleted, if a metadata recovery has restored it.
 	FormerName string `protobuf:"bytes,21,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	// Once it is present, it stays, and versioning stays enabled. Needs release.ObjectLock.
-	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
-	Access        *BucketAccess            `protobuf:"bytes,170,opt,name=access,proto3" json:"access,omitempty"` // Needs release.Policies.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ObjectLock        *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	Feed              *Feed                    `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"` // This field and the next need release.Feeds.
+	NotificationRules []*NotificationRule      `protobuf:"bytes,151,rep,name=notification_rules,json=notificationRules,proto3" json:"notification_rules,omitempty"`
+	Access            *BucketAccess            `protobuf:"bytes,170,opt,name=access,proto3" json:"access,omitempty"` // Needs release.Policies.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -2640,6 +2670,20 @@ func (x *Bucket) GetFormerName() string {
 func (x *Bucket) GetObjectLock() *ObjectLockConfiguration {
 	if x != nil {
 		return x.ObjectLock
+	}
+	return nil
+}
+
+func (x *Bucket) GetFeed() *Feed {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+func (x *Bucket) GetNotificationRules() []*NotificationRule {
+	if x != nil {
+		return x.NotificationRules
 	}
 	return nil
 }
@@ -2788,6 +2832,178 @@ func (x *PublicAccessBlock) GetRestrictPublicBuckets() bool {
 	return false
 }
 
+// Feed makes the ranges of a bucket record their changes.
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // The Bucket.configuration_version at which the feed started.
+	// Those of the Header at that time. A feed ends when one changes, because its history may have been discarded.
+	RecoveryIncarnation uint64 `protobuf:"varint,2,opt,name=recovery_incarnation,json=recoveryIncarnation,proto3" json:"recovery_incarnation,omitempty"`
+	ForkVersion         uint64 `protobuf:"varint,3,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
+	OutboxLimitBytes    uint64 `protobuf:"varint,4,opt,name=outbox_limit_bytes,json=outboxLimitBytes,proto3" json:"outbox_limit_bytes,omitempty"` // Above it, a range drops events and reports a gap.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Feed) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Feed) GetRecoveryIncarnation() uint64 {
+	if x != nil {
+		return x.RecoveryIncarnation
+	}
+	return 0
+}
+
+func (x *Feed) GetForkVersion() uint64 {
+	if x != nil {
+		return x.ForkVersion
+	}
+	return 0
+}
+
+func (x *Feed) GetOutboxLimitBytes() uint64 {
+	if x != nil {
+		return x.OutboxLimitBytes
+	}
+	return 0
+}
+
+// NotificationRule sends some events of a bucket's feed to a destination.
+type NotificationRule struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Element string                 `protobuf:"bytes,2,opt,name=element,proto3" json:"element,omitempty"` // QueueConfiguration, TopicConfiguration or CloudFunctionConfiguration.
+	Arn     string                 `protobuf:"bytes,3,opt,name=arn,proto3" json:"arn,omitempty"`
+	Events  []string               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Prefix  string                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Suffix  string                 `protobuf:"bytes,6,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	// The rules with one destination share a random ID, and the cursor of the feed from when the first was stored.
+	DeliveryId    uint64 `protobuf:"fixed64,7,opt,name=delivery_id,json=deliveryId,proto3" json:"delivery_id,omitempty"`
+	StartCursor   string `protobuf:"bytes,8,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotificationRule) Reset() {
+	*x = NotificationRule{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotificationRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotificationRule) ProtoMessage() {}
+
+func (x *NotificationRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotificationRule.ProtoReflect.Descriptor instead.
+func (*NotificationRule) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NotificationRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NotificationRule) GetElement() string {
+	if x != nil {
+		return x.Element
+	}
+	return ""
+}
+
+func (x *NotificationRule) GetArn() string {
+	if x != nil {
+		return x.Arn
+	}
+	return ""
+}
+
+func (x *NotificationRule) GetEvents() []string {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *NotificationRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *NotificationRule) GetSuffix() string {
+	if x != nil {
+		return x.Suffix
+	}
+	return ""
+}
+
+func (x *NotificationRule) GetDeliveryId() uint64 {
+	if x != nil {
+		return x.DeliveryId
+	}
+	return 0
+}
+
+func (x *NotificationRule) GetStartCursor() string {
+	if x != nil {
+		return x.StartCursor
+	}
+	return ""
+}
+
 // ObjectLockConfiguration allows locks on a bucket's versions. With a default mode, it has either days or years.
 type ObjectLockConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2800,7 +3016,7 @@ type ObjectLockConfiguration struct {
 
 func (x *ObjectLockConfiguration) Reset() {
 	*x = ObjectLockConfiguration{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3028,7 @@ func (x *ObjectLockConfiguration) String() string {
 func (*ObjectLockConfiguration) ProtoMessage() {}
 
 func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3041,7 @@ func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
 func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
@@ -2859,7 +3075,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3087,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3100,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tag) GetKey() string {
@@ -2926,7 +3142,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3154,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3167,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -3091,7 +3307,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3319,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3332,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -3257,7 +3473,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3485,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3498,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Role) GetTrustedKeyIds() []string {
@@ -3317,7 +3533,7 @@ type RevokedSubject struct {
 
 func (x *RevokedSubject) Reset() {
 	*x = RevokedSubject{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3545,7 @@ func (x *RevokedSubject) String() string {
 func (*RevokedSubject) ProtoMessage() {}
 
 func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3558,7 @@ func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedSubject.ProtoReflect.Descriptor instead.
 func (*RevokedSubject) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokedSubject) GetSubjectHash() uint64 {
@@ -3375,7 +3591,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3603,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3616,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Destination) GetName() string {
@@ -3469,7 +3685,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3697,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3710,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Scope) GetBucket() string {
@@ -3605,7 +3821,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3833,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3846,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -3854,7 +4070,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4082,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4095,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -3907,7 +4123,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4135,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4148,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -3960,7 +4176,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4188,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4201,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -4017,7 +4233,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4245,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4258,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -4106,7 +4322,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4334,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4347,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -4269,7 +4485,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4497,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4510,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -4357,7 +4573,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4585,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4598,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -4418,7 +4634,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4646,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4659,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -4500,7 +4716,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4728,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4741,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -4554,7 +4770,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4782,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4795,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -4640,8 +4856,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tMasterKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
-	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\xbc\n" +
-	"\n" +
+	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\x92\v\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -4666,7 +4881,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x12*\n" +
 	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
 	"\x14unarchived_before_ms\x180 \x01(\x03R\x12unarchivedBeforeMs\x120\n" +
-	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12C\n" +
+	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12\x1c\n" +
+	"\thas_feeds\x18\x96\x01 \x01(\bR\bhasFeeds\x126\n" +
+	"\x17erasure_waits_for_feeds\x18\x97\x01 \x01(\bR\x14erasureWaitsForFeeds\x12C\n" +
 	"\rclock_history\x18G \x01(\v2\x1e.tristore.cluster.ClockHistoryR\fclockHistory\x120\n" +
 	"\x14completed_erasure_ms\x18Q \x01(\x03R\x12completedErasureMs\x128\n" +
 	"\x18has_unreconciled_buckets\x18R \x01(\bR\x16hasUnreconciledBuckets\x12!\n" +
@@ -4682,7 +4899,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xfd\t\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xaa\n" +
+	"\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -4711,7 +4929,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +
-	"\x13rebuild_deadline_ms\x18F \x01(\x03R\x11rebuildDeadlineMs\x12*\n" +
+	"\x13rebuild_deadline_ms\x18F \x01(\x03R\x11rebuildDeadlineMs\x12+\n" +
+	"\x11feed_retention_ms\x18\x96\x01 \x01(\x03R\x0ffeedRetentionMs\x12*\n" +
 	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xdd\x06\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
@@ -4825,7 +5044,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x89\x06\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x8a\a\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -4847,7 +5066,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vformer_name\x18\x15 \x01(\tR\n" +
 	"formerName\x12J\n" +
 	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
-	"objectLock\x127\n" +
+	"objectLock\x12+\n" +
+	"\x04feed\x18\x96\x01 \x01(\v2\x16.tristore.cluster.FeedR\x04feed\x12R\n" +
+	"\x12notification_rules\x18\x97\x01 \x03(\v2\".tristore.cluster.NotificationRuleR\x11notificationRules\x127\n" +
 	"\x06access\x18\xaa\x01 \x01(\v2\x1e.tristore.cluster.BucketAccessR\x06access\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
@@ -4862,7 +5083,22 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11block_public_acls\x18\x01 \x01(\bR\x0fblockPublicAcls\x12,\n" +
 	"\x12ignore_public_acls\x18\x02 \x01(\bR\x10ignorePublicAcls\x12.\n" +
 	"\x13block_public_policy\x18\x03 \x01(\bR\x11blockPublicPolicy\x126\n" +
-	"\x17restrict_public_buckets\x18\x04 \x01(\bR\x15restrictPublicBuckets\"\xa5\x01\n" +
+	"\x17restrict_public_buckets\x18\x04 \x01(\bR\x15restrictPublicBuckets\"\x9a\x01\n" +
+	"\x04Feed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
+	"\x14recovery_incarnation\x18\x02 \x01(\x04R\x13recoveryIncarnation\x12!\n" +
+	"\ffork_version\x18\x03 \x01(\x04R\vforkVersion\x12,\n" +
+	"\x12outbox_limit_bytes\x18\x04 \x01(\x04R\x10outboxLimitBytes\"\xda\x01\n" +
+	"\x10NotificationRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aelement\x18\x02 \x01(\tR\aelement\x12\x10\n" +
+	"\x03arn\x18\x03 \x01(\tR\x03arn\x12\x16\n" +
+	"\x06events\x18\x04 \x03(\tR\x06events\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06suffix\x18\x06 \x01(\tR\x06suffix\x12\x1f\n" +
+	"\vdelivery_id\x18\a \x01(\x06R\n" +
+	"deliveryId\x12!\n" +
+	"\fstart_cursor\x18\b \x01(\tR\vstartCursor\"\xa5\x01\n" +
 	"\x17ObjectLockConfiguration\x12B\n" +
 	"\fdefault_mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\vdefaultMode\x12!\n" +
 	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
@@ -5029,7 +5265,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xdc\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xe8\x02\n" +
 	"\rErasureReport\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
@@ -5038,14 +5274,16 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"deadlineMs\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vmap_version\x189 \x01(\x04R\n" +
-	"mapVersion\"r\n" +
+	"mapVersion\"~\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXTENTS\x10\x00\x12\x14\n" +
 	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +
 	"\vSTRAY_FILES\x10\x02\x12\x0f\n" +
 	"\vMOVED_FILES\x10\x03\x12\x0f\n" +
 	"\vINDEX_STORE\x10\x04\x12\x14\n" +
-	"\x10SET_ASIDE_STORES\x10\x05\"`\n" +
+	"\x10SET_ASIDE_STORES\x10\x05\x12\n" +
+	"\n" +
+	"\x05FEEDS\x10\x96\x01\"`\n" +
 	"\fClockHistory\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x121\n" +
@@ -5088,7 +5326,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -5121,25 +5359,27 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Bucket)(nil),                  // 28: tristore.cluster.Bucket
 	(*BucketAccess)(nil),            // 29: tristore.cluster.BucketAccess
 	(*PublicAccessBlock)(nil),       // 30: tristore.cluster.PublicAccessBlock
-	(*ObjectLockConfiguration)(nil), // 31: tristore.cluster.ObjectLockConfiguration
-	(*Tag)(nil),                     // 32: tristore.cluster.Tag
-	(*LifecycleRule)(nil),           // 33: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),               // 34: tristore.cluster.AccessKey
-	(*Role)(nil),                    // 35: tristore.cluster.Role
-	(*RevokedSubject)(nil),          // 36: tristore.cluster.RevokedSubject
-	(*Destination)(nil),             // 37: tristore.cluster.Destination
-	(*Scope)(nil),                   // 38: tristore.cluster.Scope
-	(*Extent)(nil),                  // 39: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 40: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 41: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 42: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 43: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 44: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 45: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 46: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 47: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 48: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 49: tristore.cluster.ClockStep
+	(*Feed)(nil),                    // 31: tristore.cluster.Feed
+	(*NotificationRule)(nil),        // 32: tristore.cluster.NotificationRule
+	(*ObjectLockConfiguration)(nil), // 33: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 34: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 35: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 36: tristore.cluster.AccessKey
+	(*Role)(nil),                    // 37: tristore.cluster.Role
+	(*RevokedSubject)(nil),          // 38: tristore.cluster.RevokedSubject
+	(*Destination)(nil),             // 39: tristore.cluster.Destination
+	(*Scope)(nil),                   // 40: tristore.cluster.Scope
+	(*Extent)(nil),                  // 41: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 42: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 43: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 44: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 45: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 46: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 47: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 48: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 49: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 50: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 51: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -5148,7 +5388,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	24, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
 	27, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
 	28, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	34, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	36, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	10, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
 	12, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
 	11, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
@@ -5156,7 +5396,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	17, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	15, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	14, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	48, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	50, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	20, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	19, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -5167,32 +5407,34 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	25, // 22: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
 	6,  // 23: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
 	1,  // 24: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	33, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	32, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	31, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	29, // 28: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
-	30, // 29: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
-	0,  // 30: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
-	32, // 31: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	38, // 32: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	37, // 33: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
-	35, // 34: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
-	36, // 35: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
-	7,  // 36: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 37: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	42, // 38: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	41, // 39: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	40, // 40: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	44, // 41: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	7,  // 42: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 43: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	8,  // 44: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	49, // 45: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	35, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	34, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	33, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	31, // 28: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
+	32, // 29: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
+	29, // 30: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
+	30, // 31: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
+	0,  // 32: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	34, // 33: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	40, // 34: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	39, // 35: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	37, // 36: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
+	38, // 37: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
+	7,  // 38: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 39: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	44, // 40: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	43, // 41: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	42, // 42: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	46, // 43: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 44: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 45: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 46: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	51, // 47: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -5200,14 +5442,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

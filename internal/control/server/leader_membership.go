@@ -53,6 +53,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		if header.Settings.RebuildDeadlineMs == 0 && observation.Map.Supports(release.BackgroundOrder) {
 			header.Settings.RebuildDeadlineMs = cluster.DefaultRebuildDeadlineMs
 		}
+		schedule.PlanFeeds(observation, header)
 		header.ClockHistory = l.timeSource.updateTime(observation.Map, !header.EqualVT(current))
 		if !header.EqualVT(current) {
 			change.Header = header

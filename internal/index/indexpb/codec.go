@@ -25,6 +25,7 @@ var (
 	ListRangesMethod         = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
 	GetLoadMethod            = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
 	PeekMethod               = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
+	WatchOutboxesMethod      = rpc.NewMethod[WatchOutboxesRequest, PendingOutboxList](350, "index.WatchOutboxes", rpc.GatewayNodes)
 	SubscribeToResultsMethod = rpc.NewMethod[ResultSubscription, FollowerResults](307, "index.SubscribeToResults", rpc.GatewayNodes|rpc.StorageNodes)
 )
 
@@ -33,6 +34,11 @@ const SubscriptionPeriod = 2 * time.Second
 
 // HasIdentity reports whether mutations of kind k carry a sequence number and an epoch.
 func (k Mutation_Kind) HasIdentity() bool { return k < Mutation_RAISE_EPOCH_FLOOR }
+
+// KeepsObjectState reports whether mutations of kind k change no row that a client reads, and no condition of a write.
+func (k Mutation_Kind) KeepsObjectState() bool {
+	return k == Mutation_ADVANCE_TIME || k == Mutation_TRIM_OUTBOX
+}
 
 // Version identifies the object's bytes and metadata. Only a relocation changes a row and keeps it.
 func (o *Object) Version() *ObjectVersion {

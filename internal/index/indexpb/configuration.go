@@ -12,7 +12,7 @@ import (
 func NewBucketConfiguration(bucket *clusterpb.Bucket) *BucketConfiguration {
 	digest := sha256.Sum256(EncodeRow(&clusterpb.Bucket{LifecycleRules: bucket.LifecycleRules}))
 	return &BucketConfiguration{
-		Version: bucket.ConfigurationVersion, Versioning: bucket.Versioning, ObjectLock: bucket.ObjectLock,
+		Version: bucket.ConfigurationVersion, Versioning: bucket.Versioning, ObjectLock: bucket.ObjectLock, Feed: bucket.Feed,
 		LifecycleRulesDigest: binary.BigEndian.Uint64(digest[:]),
 	}
 }

@@ -1180,6 +1180,7 @@ type BucketConfiguration struct {
 	Versioning           clusterpb.Versioning               `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
 	LifecycleRulesDigest uint64                             `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
 	ObjectLock           *clusterpb.ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	Feed                 *clusterpb.Feed                    `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1238,6 +1239,13 @@ func (x *BucketConfiguration) GetLifecycleRulesDigest() uint64 {
 func (x *BucketConfiguration) GetObjectLock() *clusterpb.ObjectLockConfiguration {
 	if x != nil {
 		return x.ObjectLock
+	}
+	return nil
+}
+
+func (x *BucketConfiguration) GetFeed() *clusterpb.Feed {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -1397,7 +1405,7 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fhas_deletion\x18\x03 \x01(\bR\vhasDeletion\x12&\n" +
-	"\x0fnext_time_epoch\x18\x06 \x01(\x04R\rnextTimeEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf5\x01\n" +
+	"\x0fnext_time_epoch\x18\x06 \x01(\x04R\rnextTimeEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa2\x02\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +
@@ -1405,7 +1413,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"versioning\x124\n" +
 	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigest\x12J\n" +
 	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
-	"objectLockJ\x04\b\x03\x10\x04\"'\n" +
+	"objectLock\x12+\n" +
+	"\x04feed\x18\x96\x01 \x01(\v2\x16.tristore.cluster.FeedR\x04feedJ\x04\b\x03\x10\x04\"'\n" +
 	"\rVersionNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06numberB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
@@ -1446,6 +1455,7 @@ var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(clusterpb.RetentionMode)(0),              // 19: tristore.cluster.RetentionMode
 	(clusterpb.Versioning)(0),                 // 20: tristore.cluster.Versioning
 	(*clusterpb.ObjectLockConfiguration)(nil), // 21: tristore.cluster.ObjectLockConfiguration
+	(*clusterpb.Feed)(nil),                    // 22: tristore.cluster.Feed
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
 	4,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
@@ -1465,11 +1475,12 @@ var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
 	10, // 14: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
 	20, // 15: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
 	21, // 16: tristore.index.BucketConfiguration.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 17: tristore.index.BucketConfiguration.feed:type_name -> tristore.cluster.Feed
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }

@@ -441,6 +441,7 @@ func (m *BucketConfiguration) CloneVT() *BucketConfiguration {
 	r.Versioning = m.Versioning
 	r.LifecycleRulesDigest = m.LifecycleRulesDigest
 	r.ObjectLock = m.ObjectLock.CloneVT()
+	r.Feed = m.Feed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1071,6 +1072,9 @@ func (this *BucketConfiguration) EqualVT(that *BucketConfiguration) bool {
 		return false
 	}
 	if !this.ObjectLock.EqualVT(that.ObjectLock) {
+		return false
+	}
+	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2152,6 +2156,18 @@ func (m *BucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ObjectLock != nil {
 		size, err := m.ObjectLock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2647,6 +2663,10 @@ func (m *BucketConfiguration) SizeVT() (n int) {
 	}
 	if m.ObjectLock != nil {
 		l = m.ObjectLock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5319,6 +5339,42 @@ func (m *BucketConfiguration) UnmarshalVT(dAtA []byte) error {
 				m.ObjectLock = &clusterpb.ObjectLockConfiguration{}
 			}
 			if err := m.ObjectLock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feed == nil {
+				m.Feed = &clusterpb.Feed{}
+			}
+			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

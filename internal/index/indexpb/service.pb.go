@@ -157,7 +157,8 @@ const (
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
 	Mutation_RECORD_SPLIT           Mutation_Kind = 37 // row is a SplitRecord.
 	Mutation_CONFIGURE_BUCKET       Mutation_Kind = 48
-	Mutation_ADVANCE_TIME           Mutation_Kind = 49 // Raises the time floor to modified_ms. Needs release.FinalTimes.
+	Mutation_ADVANCE_TIME           Mutation_Kind = 49  // Raises the time floor to modified_ms. Needs release.FinalTimes.
+	Mutation_TRIM_OUTBOX            Mutation_Kind = 150 // key is the anchor of a range. Needs release.Feeds.
 	// The leader executes the last two, which are never part of a command.
 	Mutation_SPLIT Mutation_Kind = 38
 	Mutation_MOVE  Mutation_Kind = 39
@@ -166,32 +167,33 @@ const (
 // Enum value maps for Mutation_Kind.
 var (
 	Mutation_Kind_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "PUT",
-		2:  "DELETE",
-		3:  "CREATE_UPLOAD",
-		4:  "PUT_PART",
-		5:  "COMPLETE_UPLOAD",
-		6:  "ABORT_UPLOAD",
-		7:  "REPLACE_METADATA",
-		8:  "RELOCATE",
-		12: "DELETE_VERSION",
-		13: "SET_TAGS",
-		14: "EXPIRE",
-		15: "RESTORE_VERSION",
-		16: "SET_RETENTION",
-		17: "SET_LEGAL_HOLD",
-		20: "CONFIRM_TIME",
-		32: "RAISE_EPOCH_FLOOR",
-		33: "BEGIN_BUCKET_DELETION",
-		34: "CLOSE_BUCKET",
-		35: "DECIDE_BUCKET_DELETION",
-		36: "FINISH_BUCKET_DELETION",
-		37: "RECORD_SPLIT",
-		48: "CONFIGURE_BUCKET",
-		49: "ADVANCE_TIME",
-		38: "SPLIT",
-		39: "MOVE",
+		0:   "UNSPECIFIED",
+		1:   "PUT",
+		2:   "DELETE",
+		3:   "CREATE_UPLOAD",
+		4:   "PUT_PART",
+		5:   "COMPLETE_UPLOAD",
+		6:   "ABORT_UPLOAD",
+		7:   "REPLACE_METADATA",
+		8:   "RELOCATE",
+		12:  "DELETE_VERSION",
+		13:  "SET_TAGS",
+		14:  "EXPIRE",
+		15:  "RESTORE_VERSION",
+		16:  "SET_RETENTION",
+		17:  "SET_LEGAL_HOLD",
+		20:  "CONFIRM_TIME",
+		32:  "RAISE_EPOCH_FLOOR",
+		33:  "BEGIN_BUCKET_DELETION",
+		34:  "CLOSE_BUCKET",
+		35:  "DECIDE_BUCKET_DELETION",
+		36:  "FINISH_BUCKET_DELETION",
+		37:  "RECORD_SPLIT",
+		48:  "CONFIGURE_BUCKET",
+		49:  "ADVANCE_TIME",
+		150: "TRIM_OUTBOX",
+		38:  "SPLIT",
+		39:  "MOVE",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"UNSPECIFIED":            0,
@@ -218,6 +220,7 @@ var (
 		"RECORD_SPLIT":           37,
 		"CONFIGURE_BUCKET":       48,
 		"ADVANCE_TIME":           49,
+		"TRIM_OUTBOX":            150,
 		"SPLIT":                  38,
 		"MOVE":                   39,
 	}
@@ -315,21 +318,25 @@ const (
 	Read_GET_EPOCH_FLOOR Read_Kind = 7
 	Read_BUCKET_STATE    Read_Kind = 8 // The marker of the bucket of key, and whether the range has objects in that bucket.
 	Read_LIST_VERSIONS   Read_Kind = 16
+	Read_OUTBOX_ROWS     Read_Kind = 150 // key is an anchor. This kind and the next need release.Feeds.
+	Read_PENDING_OUTBOX  Read_Kind = 151
 )
 
 // Enum value maps for Read_Kind.
 var (
 	Read_Kind_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "GET",
-		2:  "REFERENCES",
-		3:  "GET_UPLOAD",
-		4:  "LIST_OBJECTS",
-		5:  "LIST_UPLOADS",
-		6:  "SCAN_REFERENCES",
-		7:  "GET_EPOCH_FLOOR",
-		8:  "BUCKET_STATE",
-		16: "LIST_VERSIONS",
+		0:   "UNSPECIFIED",
+		1:   "GET",
+		2:   "REFERENCES",
+		3:   "GET_UPLOAD",
+		4:   "LIST_OBJECTS",
+		5:   "LIST_UPLOADS",
+		6:   "SCAN_REFERENCES",
+		7:   "GET_EPOCH_FLOOR",
+		8:   "BUCKET_STATE",
+		16:  "LIST_VERSIONS",
+		150: "OUTBOX_ROWS",
+		151: "PENDING_OUTBOX",
 	}
 	Read_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -342,6 +349,8 @@ var (
 		"GET_EPOCH_FLOOR": 7,
 		"BUCKET_STATE":    8,
 		"LIST_VERSIONS":   16,
+		"OUTBOX_ROWS":     150,
+		"PENDING_OUTBOX":  151,
 	}
 )
 
@@ -492,6 +501,7 @@ type Mutation struct {
 	LeaderTimeMs          int64                  `protobuf:"varint,41,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`                            // Only the leader sets it, and only with has_final_time. It replaces an earlier modified_ms.
 	TimeEpoch             uint64                 `protobuf:"varint,42,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                                       // Of modified_ms and leader_time_ms; zero if a reset may have followed them. It needs cluster version 6.
 	ClockOffsetMs         int64                  `protobuf:"zigzag64,61,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`                       // At most modified_ms minus the elapsed time, for a default retention. It needs release.ObjectLock.
+	Origin                FeedEvent_Origin       `protobuf:"varint,150,opt,name=origin,proto3,enum=tristore.index.FeedEvent_Origin" json:"origin,omitempty"`                        // Of a PUT. It needs release.Feeds.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -631,6 +641,13 @@ func (x *Mutation) GetClockOffsetMs() int64 {
 	return 0
 }
 
+func (x *Mutation) GetOrigin() FeedEvent_Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return FeedEvent_REQUEST
+}
+
 type Arguments struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IfAbsent   bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
@@ -656,6 +673,7 @@ type Arguments struct {
 	KeepsNoncurrentNullVersion bool                 `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
 	ExpectsVersionId           *bool                `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
 	UploadRowLimit             uint32               `protobuf:"varint,70,opt,name=upload_row_limit,json=uploadRowLimit,proto3" json:"upload_row_limit,omitempty"`                                       // Unless zero, FINISH_BUCKET_DELETION drops no further upload after this many rows.
+	OutboxTrim                 *OutboxTrim          `protobuf:"bytes,150,opt,name=outbox_trim,json=outboxTrim,proto3" json:"outbox_trim,omitempty"`
 	// The remaining fields need release.ObjectLock.
 	Lock               *ObjectLock   `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                  // For a new version, SET_RETENTION and SET_LEGAL_HOLD.
 	ReachedTime        *ClockReading `protobuf:"bytes,62,opt,name=reached_time,json=reachedTime,proto3" json:"reached_time,omitempty"` // Retentions up to this instant have ended. Without it, none has.
@@ -846,6 +864,13 @@ func (x *Arguments) GetUploadRowLimit() uint32 {
 		return x.UploadRowLimit
 	}
 	return 0
+}
+
+func (x *Arguments) GetOutboxTrim() *OutboxTrim {
+	if x != nil {
+		return x.OutboxTrim
+	}
+	return nil
 }
 
 func (x *Arguments) GetLock() *ObjectLock {
@@ -1442,12 +1467,13 @@ type Read struct {
 	ExtentIds []uint64         `protobuf:"fixed64,8,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	Selector  *VersionSelector `protobuf:"bytes,20,opt,name=selector,proto3" json:"selector,omitempty"` // For GET. Absent for the current version.
 	// The remaining fields are for LIST_VERSIONS.
-	BelowVersionNumber    *uint64 `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
-	NeedsHistory          bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
-	IncludesLocators      bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
-	IncludesTags          bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
-	KeepsKeysWhole        bool    `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows.
-	IncludesConfiguration bool    `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE.
+	BelowVersionNumber    *uint64      `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
+	NeedsHistory          bool         `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
+	IncludesLocators      bool         `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
+	IncludesTags          bool         `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
+	KeepsKeysWhole        bool         `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows.
+	IncludesConfiguration bool         `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE.
+	OutboxQuery           *OutboxQuery `protobuf:"bytes,150,opt,name=outbox_query,json=outboxQuery,proto3" json:"outbox_query,omitempty"`                               // For OUTBOX_ROWS. PENDING_OUTBOX uses its feed_id.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1585,6 +1611,13 @@ func (x *Read) GetIncludesConfiguration() bool {
 		return x.IncludesConfiguration
 	}
 	return false
+}
+
+func (x *Read) GetOutboxQuery() *OutboxQuery {
+	if x != nil {
+		return x.OutboxQuery
+	}
+	return nil
 }
 
 type ReadBatch struct {
@@ -1775,7 +1808,10 @@ type Details struct {
 	Configuration          *BucketConfiguration `protobuf:"bytes,80,opt,name=configuration,proto3" json:"configuration,omitempty"`                                                            // See Read.includes_configuration.
 	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
 	HasUploads             bool                 `protobuf:"varint,70,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`                                               // FINISH_BUCKET_DELETION has stopped at its upload_row_limit.
-	TaggedVersion          *VersionSelector     `protobuf:"bytes,22,opt,name=tagged_version,json=taggedVersion,proto3" json:"tagged_version,omitempty"`                                       // SET_TAGS. Absent from the result of a repeated mutation, and from that of release 0.4.0.
+	HasOutboxRows          bool                 `protobuf:"varint,150,opt,name=has_outbox_rows,json=hasOutboxRows,proto3" json:"has_outbox_rows,omitempty"`                                   // A command has stopped at its limit of outbox rows to delete, and must be repeated.
+	OutboxPage             *OutboxPage          `protobuf:"bytes,151,opt,name=outbox_page,json=outboxPage,proto3" json:"outbox_page,omitempty"`
+	PendingOutbox          *PendingOutbox       `protobuf:"bytes,152,opt,name=pending_outbox,json=pendingOutbox,proto3" json:"pending_outbox,omitempty"`
+	TaggedVersion          *VersionSelector     `protobuf:"bytes,22,opt,name=tagged_version,json=taggedVersion,proto3" json:"tagged_version,omitempty"` // SET_TAGS. Absent from the result of a repeated mutation, and from that of release 0.4.0.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1920,6 +1956,27 @@ func (x *Details) GetHasUploads() bool {
 		return x.HasUploads
 	}
 	return false
+}
+
+func (x *Details) GetHasOutboxRows() bool {
+	if x != nil {
+		return x.HasOutboxRows
+	}
+	return false
+}
+
+func (x *Details) GetOutboxPage() *OutboxPage {
+	if x != nil {
+		return x.OutboxPage
+	}
+	return nil
+}
+
+func (x *Details) GetPendingOutbox() *PendingOutbox {
+	if x != nil {
+		return x.PendingOutbox
+	}
+	return nil
 }
 
 func (x *Details) GetTaggedVersion() *VersionSelector {
@@ -2985,7 +3042,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x80\b\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a#internal/index/indexpb/outbox.proto\x1a!internal/index/indexpb/rows.proto\"\xcd\b\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -3003,7 +3060,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0eleader_time_ms\x18) \x01(\x03R\fleaderTimeMs\x12\x1d\n" +
 	"\n" +
 	"time_epoch\x18* \x01(\x04R\ttimeEpoch\x12&\n" +
-	"\x0fclock_offset_ms\x18= \x01(\x12R\rclockOffsetMs\"\xdf\x03\n" +
+	"\x0fclock_offset_ms\x18= \x01(\x12R\rclockOffsetMs\x129\n" +
+	"\x06origin\x18\x96\x01 \x01(\x0e2 .tristore.index.FeedEvent.OriginR\x06origin\"\xf1\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -3030,9 +3088,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x16FINISH_BUCKET_DELETION\x10$\x12\x10\n" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
 	"\x10CONFIGURE_BUCKET\x100\x12\x10\n" +
-	"\fADVANCE_TIME\x101\x12\t\n" +
+	"\fADVANCE_TIME\x101\x12\x10\n" +
+	"\vTRIM_OUTBOX\x10\x96\x01\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\x95\n" +
+	"\x04MOVE\x10'\"\xd3\n" +
 	"\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
@@ -3063,7 +3122,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fif_null_version\x182 \x01(\v2\x1d.tristore.index.ObjectVersionR\rifNullVersion\x12A\n" +
 	"\x1dkeeps_noncurrent_null_version\x183 \x01(\bR\x1akeepsNoncurrentNullVersion\x121\n" +
 	"\x12expects_version_id\x184 \x01(\bH\x00R\x10expectsVersionId\x88\x01\x01\x12(\n" +
-	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimit\x12.\n" +
+	"\x10upload_row_limit\x18F \x01(\rR\x0euploadRowLimit\x12<\n" +
+	"\voutbox_trim\x18\x96\x01 \x01(\v2\x1a.tristore.index.OutboxTrimR\n" +
+	"outboxTrim\x12.\n" +
 	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12?\n" +
 	"\freached_time\x18> \x01(\v2\x1c.tristore.index.ClockReadingR\vreachedTime\x12/\n" +
 	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernanceB\x15\n" +
@@ -3118,7 +3179,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fFollowerResults\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x120\n" +
-	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\"\x96\x06\n" +
+	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\"\xfe\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -3135,7 +3196,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\x12#\n" +
 	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\x12(\n" +
 	"\x10keeps_keys_whole\x18\x19 \x01(\bR\x0ekeepsKeysWhole\x125\n" +
-	"\x16includes_configuration\x18P \x01(\bR\x15includesConfiguration\"\xb3\x01\n" +
+	"\x16includes_configuration\x18P \x01(\bR\x15includesConfiguration\x12?\n" +
+	"\foutbox_query\x18\x96\x01 \x01(\v2\x1b.tristore.index.OutboxQueryR\voutboxQuery\"\xda\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -3148,7 +3210,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fSCAN_REFERENCES\x10\x06\x12\x13\n" +
 	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
 	"\fBUCKET_STATE\x10\b\x12\x11\n" +
-	"\rLIST_VERSIONS\x10\x10B\x17\n" +
+	"\rLIST_VERSIONS\x10\x10\x12\x10\n" +
+	"\vOUTBOX_ROWS\x10\x96\x01\x12\x13\n" +
+	"\x0ePENDING_OUTBOX\x10\x97\x01B\x17\n" +
 	"\x15_below_version_number\"\xdd\x01\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
@@ -3163,7 +3227,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\"\n" +
 	"\rtime_floor_ms\x18\x05 \x01(\x03R\vtimeFloorMs\x123\n" +
 	"\x15configuration_version\x18\x06 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xe7\x06\n" +
+	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\x95\b\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -3185,7 +3249,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\rconfiguration\x18P \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12>\n" +
 	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12\x1f\n" +
 	"\vhas_uploads\x18F \x01(\bR\n" +
-	"hasUploads\x12F\n" +
+	"hasUploads\x12'\n" +
+	"\x0fhas_outbox_rows\x18\x96\x01 \x01(\bR\rhasOutboxRows\x12<\n" +
+	"\voutbox_page\x18\x97\x01 \x01(\v2\x1a.tristore.index.OutboxPageR\n" +
+	"outboxPage\x12E\n" +
+	"\x0epending_outbox\x18\x98\x01 \x01(\v2\x1d.tristore.index.PendingOutboxR\rpendingOutbox\x12F\n" +
 	"\x0etagged_version\x18\x16 \x01(\v2\x1f.tristore.index.VersionSelectorR\rtaggedVersionB\x1c\n" +
 	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +
@@ -3370,76 +3438,86 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*SplitHistory)(nil),          // 33: tristore.index.SplitHistory
 	(*StoreLoad)(nil),             // 34: tristore.index.StoreLoad
 	nil,                           // 35: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 36: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 37: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 38: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 39: tristore.index.BucketConfiguration
-	(*ObjectLock)(nil),            // 40: tristore.index.ObjectLock
-	(*ClockReading)(nil),          // 41: tristore.index.ClockReading
-	(*clusterpb.ExtentBytes)(nil), // 42: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 43: tristore.index.Upload
-	(*Part)(nil),                  // 44: tristore.index.Part
-	(*Object)(nil),                // 45: tristore.index.Object
+	(FeedEvent_Origin)(0),         // 36: tristore.index.FeedEvent.Origin
+	(*clusterpb.Locator)(nil),     // 37: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 38: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),         // 39: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),   // 40: tristore.index.BucketConfiguration
+	(*OutboxTrim)(nil),            // 41: tristore.index.OutboxTrim
+	(*ObjectLock)(nil),            // 42: tristore.index.ObjectLock
+	(*ClockReading)(nil),          // 43: tristore.index.ClockReading
+	(*OutboxQuery)(nil),           // 44: tristore.index.OutboxQuery
+	(*clusterpb.ExtentBytes)(nil), // 45: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 46: tristore.index.Upload
+	(*Part)(nil),                  // 47: tristore.index.Part
+	(*OutboxPage)(nil),            // 48: tristore.index.OutboxPage
+	(*PendingOutbox)(nil),         // 49: tristore.index.PendingOutbox
+	(*Object)(nil),                // 50: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	7,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
-	11, // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
-	13, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	36, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	36, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	37, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
-	5,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
-	12, // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
-	10, // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
-	8,  // 10: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
-	38, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
-	39, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
-	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
-	12, // 14: tristore.index.Arguments.if_null_version:type_name -> tristore.index.ObjectVersion
-	40, // 15: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
-	41, // 16: tristore.index.Arguments.reached_time:type_name -> tristore.index.ClockReading
-	2,  // 17: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	36, // 18: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	36, // 19: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
-	6,  // 20: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	19, // 21: tristore.index.FollowerResults.results:type_name -> tristore.index.Result
-	3,  // 22: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 23: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	17, // 24: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 25: tristore.index.Result.status:type_name -> tristore.index.Status
-	42, // 26: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	20, // 27: tristore.index.Result.details:type_name -> tristore.index.Details
-	37, // 28: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	36, // 29: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	43, // 30: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	44, // 31: tristore.index.Details.parts:type_name -> tristore.index.Part
-	22, // 32: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	23, // 33: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	26, // 34: tristore.index.Details.route:type_name -> tristore.index.Route
-	21, // 35: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	39, // 36: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
-	8,  // 37: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
-	45, // 38: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	43, // 39: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	36, // 40: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	43, // 41: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	19, // 42: tristore.index.Response.results:type_name -> tristore.index.Result
-	26, // 43: tristore.index.Response.routes:type_name -> tristore.index.Route
-	25, // 44: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 45: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	30, // 46: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	26, // 47: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	32, // 48: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	31, // 49: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 50: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	32, // 51: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	35, // 52: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	36, // 2: tristore.index.Mutation.origin:type_name -> tristore.index.FeedEvent.Origin
+	11, // 3: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
+	13, // 4: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
+	37, // 5: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	37, // 6: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	38, // 7: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	5,  // 8: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
+	12, // 9: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
+	10, // 10: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
+	8,  // 11: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
+	39, // 12: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
+	40, // 13: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
+	9,  // 14: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
+	12, // 15: tristore.index.Arguments.if_null_version:type_name -> tristore.index.ObjectVersion
+	41, // 16: tristore.index.Arguments.outbox_trim:type_name -> tristore.index.OutboxTrim
+	42, // 17: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
+	43, // 18: tristore.index.Arguments.reached_time:type_name -> tristore.index.ClockReading
+	2,  // 19: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
+	37, // 20: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	37, // 21: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	6,  // 22: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	19, // 23: tristore.index.FollowerResults.results:type_name -> tristore.index.Result
+	3,  // 24: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 25: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	44, // 26: tristore.index.Read.outbox_query:type_name -> tristore.index.OutboxQuery
+	17, // 27: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 28: tristore.index.Result.status:type_name -> tristore.index.Status
+	45, // 29: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	20, // 30: tristore.index.Result.details:type_name -> tristore.index.Details
+	38, // 31: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	37, // 32: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	46, // 33: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	47, // 34: tristore.index.Details.parts:type_name -> tristore.index.Part
+	22, // 35: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	23, // 36: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	26, // 37: tristore.index.Details.route:type_name -> tristore.index.Route
+	21, // 38: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	40, // 39: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
+	48, // 40: tristore.index.Details.outbox_page:type_name -> tristore.index.OutboxPage
+	49, // 41: tristore.index.Details.pending_outbox:type_name -> tristore.index.PendingOutbox
+	8,  // 42: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
+	50, // 43: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	46, // 44: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	37, // 45: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	46, // 46: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	19, // 47: tristore.index.Response.results:type_name -> tristore.index.Result
+	26, // 48: tristore.index.Response.routes:type_name -> tristore.index.Route
+	25, // 49: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 50: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	30, // 51: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	26, // 52: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	32, // 53: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	31, // 54: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 55: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	32, // 56: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	35, // 57: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -3447,6 +3525,7 @@ func file_internal_index_indexpb_service_proto_init() {
 	if File_internal_index_indexpb_service_proto != nil {
 		return
 	}
+	file_internal_index_indexpb_outbox_proto_init()
 	file_internal_index_indexpb_rows_proto_init()
 	file_internal_index_indexpb_service_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[3].OneofWrappers = []any{}

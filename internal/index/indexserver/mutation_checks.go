@@ -44,7 +44,7 @@ func getMutationCallers(kind indexpb.Mutation_Kind) rpc.Callers {
 	switch kind {
 	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE, indexpb.Mutation_REPLACE_METADATA, indexpb.Mutation_CONFIRM_TIME, indexpb.Mutation_ADVANCE_TIME,
 		indexpb.Mutation_DELETE_VERSION, indexpb.Mutation_RESTORE_VERSION, indexpb.Mutation_SET_TAGS, indexpb.Mutation_CONFIGURE_BUCKET,
-		indexpb.Mutation_SET_RETENTION, indexpb.Mutation_SET_LEGAL_HOLD,
+		indexpb.Mutation_SET_RETENTION, indexpb.Mutation_SET_LEGAL_HOLD, indexpb.Mutation_TRIM_OUTBOX,
 		indexpb.Mutation_CREATE_UPLOAD, indexpb.Mutation_PUT_PART, indexpb.Mutation_COMPLETE_UPLOAD,
 		indexpb.Mutation_BEGIN_BUCKET_DELETION, indexpb.Mutation_CLOSE_BUCKET,
 		indexpb.Mutation_DECIDE_BUCKET_DELETION, indexpb.Mutation_FINISH_BUCKET_DELETION:

@@ -89,6 +89,7 @@ type Server struct {
 	twoSiteReader *replication.TwoSiteReader[*indexpb.ReadBatch, *indexpb.Response]
 	crossChecker  *replication.CrossChecker
 	publisher     resultPublisher
+	outboxHints   outboxHintTable
 	metrics       *metrics
 
 	requests  requestFilter
@@ -146,6 +147,7 @@ func Open(config Config) (*Server, error) {
 	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
 	indexpb.SubscribeToResultsMethod.HandleInline(config.Transport, s.publisher.handleSubscription)
 	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
+	indexpb.WatchOutboxesMethod.Handle(config.Transport, s.handleWatchOutboxes)
 	indexpb.PeekMethod.Handle(config.Transport, s.handlePeek)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
 	indexpb.ListRangesMethod.Handle(config.Transport, s.handleListRanges)
@@ -166,6 +168,7 @@ func (s *Server) Close() error {
 	indexpb.MutateMethod.Unregister(s.config.Transport)
 	indexpb.SubscribeToResultsMethod.Unregister(s.config.Transport)
 	indexpb.ReadMethod.Unregister(s.config.Transport)
+	indexpb.WatchOutboxesMethod.Unregister(s.config.Transport)
 	indexpb.PeekMethod.Unregister(s.config.Transport)
 	indexpb.LookupMethod.Unregister(s.config.Transport)
 	indexpb.ListRangesMethod.Unregister(s.config.Transport)
@@ -199,7 +202,7 @@ func (s *Server) startTask(task func(ctx context.Context)) {
 type application struct{ server *Server }
 
 func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
-	return rangestate.NewStateMachine(view, &a.server.publisher)
+	return rangestate.NewStateMachine(view, &a.server.publisher, &a.server.outboxHints)
 }
 
 func (application) RowSpans(startKey, endKey []byte) []replication.Span {

@@ -22,7 +22,7 @@ type AdmissionState struct {
 // recordAdmissionState follows the application of mutation.
 func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation) {
 	if !mutation.Kind.HasIdentity() {
-		if mutation.Kind != indexpb.Mutation_ADVANCE_TIME {
+		if !mutation.Kind.KeepsObjectState() {
 			m.revision++
 		}
 		return

@@ -42,6 +42,10 @@ func (c *change) changeBucketMarker() (indexpb.Status, error) {
 	}
 	c.result.Details = &indexpb.Details{NextKey: descriptor.EndKey, Marker: marker}
 	if c.mutation.Kind == indexpb.Mutation_FINISH_BUCKET_DELETION && marker.GetState() == indexpb.BucketMarker_DELETED {
+		c.resetOutbox()
+		if err := c.deleteObsoleteOutboxRows(); err != nil {
+			return 0, err
+		}
 		keys := GetSpan(descriptor).Intersect(indexkey.BucketSpan(bucketID))
 		return indexpb.Status_OK, c.dropUploads(makeUploadSpan(keys), c.mutation.Arguments.GetUploadRowLimit())
 	}

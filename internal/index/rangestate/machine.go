@@ -11,6 +11,7 @@
 //  6. Rows and results depend only on the sequence of commands. The proposer alone reports released bytes.
 //  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version.
 //  8. No mutation removes a version while a retention or a legal hold applies to it (I23).
+//  9. In a bucket with a feed, a command writes the events of its changes to the outbox, or records a gap (I24).
 package rangestate
 
 import (
@@ -30,6 +31,7 @@ type Machine struct {
 	timeFloor  indexpb.TimeFloor
 	markers    map[uint64]*indexpb.BucketMarker
 	versions   versionState
+	outboxes   outboxTable
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// outcome is the sum of the digests of the last command's results and admission states, on every replica. It is zero without a checksum.
 	outcome uint64
@@ -57,6 +59,9 @@ func Load(view View) (*Machine, error) {
 		return nil, err
 	}
 	if err := m.versions.load(view); err != nil {
+		return nil, err
+	}
+	if err := m.outboxes.load(view); err != nil {
 		return nil, err
 	}
 	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
@@ -113,6 +118,7 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 			m.dependsOnRows = m.dependsOnRows || !isUnconditional || change.result.Status != indexpb.Status_OK
 		}
 	}
+	m.outboxes.finishCommand(batch)
 	if m.epochFloor > previousFloor {
 		m.results.dropWritersBelow(batch, m.epochFloor)
 	}
@@ -125,6 +131,7 @@ func (m *Machine) Flush(batch Batch) {
 		m.results.saveChanges(batch)
 	}
 	m.versions.finishBatch(batch)
+	m.outboxes.finishBatch(batch)
 }
 
 // change is the application of one mutation.
@@ -156,7 +163,10 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 		return indexpb.Status_INVALID, nil
 	}
 	if mutation.Kind == indexpb.Mutation_CONFIGURE_BUCKET {
-		return c.configureBucket(), nil
+		return c.configureBucket()
+	}
+	if mutation.Kind == indexpb.Mutation_TRIM_OUTBOX {
+		return c.trimOutbox()
 	}
 	if !mutation.Kind.HasIdentity() {
 		return c.changeBucketMarker()

@@ -34,11 +34,11 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 		c.release(previous.GetLocators())
 		if !isPut {
 			c.deleteVersionRow(rowKey, previous)
-			return indexpb.Status_OK, nil
+			return indexpb.Status_OK, c.recordVersionChange(indexpb.FeedEvent_DELETED, previous, false)
 		}
 	}
 	c.setObjectRow(c.mutation.Row)
-	return indexpb.Status_OK, nil
+	return indexpb.Status_OK, c.recordWrite(c.mutation.Row, false, false)
 }
 
 // hasConditions reports whether the result of checkConditions depends on the current object.
@@ -85,5 +85,5 @@ func (c *change) replaceMetadata() (indexpb.Status, error) {
 	object.Locators = current.Locators
 	object.Tags = current.Tags
 	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
-	return indexpb.Status_OK, nil
+	return indexpb.Status_OK, c.recordWrite(c.mutation.Row, false, false)
 }

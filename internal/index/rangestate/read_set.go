@@ -45,7 +45,7 @@ func (s *ReadSet) Union(others []replication.ReadSet) replication.ReadSet {
 }
 
 // IsAffectedBy reports whether the encoded command can change a result. A mutation with an identity
-// changes only the rows of its key. ADVANCE_TIME changes none, and a time floor that is too low is safe.
+// changes only the rows of its key. TRIM_OUTBOX and ADVANCE_TIME change none, and a time floor that is too low is safe.
 // Any other mutation, or one that cannot be decoded, affects every read.
 func (s *ReadSet) IsAffectedBy(encoded []byte) bool {
 	command, err := parseCommand(encoded)
@@ -55,7 +55,7 @@ func (s *ReadSet) IsAffectedBy(encoded []byte) bool {
 	for remainder := command.remainder; len(remainder) > 0; {
 		mutation, size := protowire.ConsumeBytes(remainder)
 		kind, key, found := findKindAndKey(mutation)
-		if !found || kind != indexpb.Mutation_ADVANCE_TIME && (!kind.HasIdentity() || s.containsKey(key)) {
+		if !found || !kind.KeepsObjectState() && (!kind.HasIdentity() || s.containsKey(key)) {
 			return true
 		}
 		remainder = remainder[size:]

@@ -19,7 +19,7 @@ func TestReadSetIsAffectedByItsKeysAndByMutationsOfTheRange(t *testing.T) {
 		kind := indexpb.Mutation_Kind(kindNumber)
 		for name, isRead := range map[string]bool{"a": true, "aa": false, "m/4": false, "m/5": true, "m/9": true, "m0": false, "z": true} {
 			command := EncodeCommand(1, 1, unrelated, &indexpb.Mutation{Kind: kind, Key: indexkey.Encode(1, name), Sequence: 2})
-			expected := kind != indexpb.Mutation_ADVANCE_TIME && (isRead || !kind.HasIdentity() || kind == indexpb.Mutation_UNSPECIFIED)
+			expected := kind != indexpb.Mutation_ADVANCE_TIME && kind != indexpb.Mutation_TRIM_OUTBOX && (isRead || !kind.HasIdentity() || kind == indexpb.Mutation_UNSPECIFIED)
 			if actual := set.IsAffectedBy(command); actual != expected {
 				t.Errorf("IsAffectedBy(%v of %q) = %v, expected %v", kind, name, actual, expected)
 			}

@@ -58,6 +58,8 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 		return status, err
 	}
 	switch read.Kind {
+	case indexpb.Read_OUTBOX_ROWS, indexpb.Read_PENDING_OUTBOX:
+		return r.readOutbox(read, result.Details)
 	case indexpb.Read_GET_UPLOAD:
 		return r.readUpload(read, result.Details)
 	case indexpb.Read_LIST_OBJECTS, indexpb.Read_LIST_UPLOADS, indexpb.Read_LIST_VERSIONS:

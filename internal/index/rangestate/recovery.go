@@ -6,11 +6,21 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // IsResultRow reports whether the group-local row with localKey holds results of writers.
 func IsResultRow(localKey []byte) bool {
 	return localKey[0] == localCheckpoint || localKey[0] == localJournal
+}
+
+// IsUnarchivedRow reports whether recovery points omit the row with key: a recovery fences the retries that results
+// recognize, and ends every feed.
+func IsUnarchivedRow(key []byte) bool {
+	if replication.IsLocalRow(key) {
+		return IsResultRow(key[1:]) || key[1] == localOutbox
+	}
+	return key[0] == prefixOutbox
 }
 
 // WriteRecoveredFloor sets the epoch floor of a recovered range. floor exceeds every epoch that was used before the

@@ -13,6 +13,7 @@ import (
 // The first byte of a row key. The other rows are apart from objects, so that they do not slow
 // down a listing.
 const (
+	prefixOutbox  = 'e' // + terminated anchor + sequence
 	prefixObject  = 'o' // + index key
 	prefixUpload  = 'u' // + terminated index key + terminated upload ID [+ part number]
 	prefixHistory = 'v' // + terminated index key + inverted version number
@@ -27,6 +28,7 @@ const (
 	localSplitHistory  = 'h'
 	localJournal       = 'j' // + slot
 	localVersionNumber = 'n'
+	localOutbox        = 'p' // + bucket ID
 	localConfiguration = 's' // + bucket ID
 	localTimeFloor     = 't'
 )
@@ -45,7 +47,9 @@ func GetSpan(descriptor *replication.Descriptor) indexkey.Span {
 
 // GetRowSpans returns the Pebble spans that hold the rows of keys.
 func GetRowSpans(keys indexkey.Span) []replication.Span {
-	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys), makeHistorySpan(keys), makeTerminatedSpan(prefixLookup, keys)}
+	return []replication.Span{
+		makeTerminatedSpan(prefixOutbox, keys), makeObjectSpan(keys), makeUploadSpan(keys), makeHistorySpan(keys), makeTerminatedSpan(prefixLookup, keys),
+	}
 }
 
 func makeObjectSpan(keys indexkey.Span) replication.Span {

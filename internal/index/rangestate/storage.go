@@ -37,6 +37,12 @@ type ResultListener interface {
 	FindResultHandler(rangeID, writerID uint64) func(CommandResult)
 }
 
+// OutboxListener learns of each state of an outbox, shortly before views include it. Its method must not block.
+type OutboxListener interface {
+	// SetPendingOutbox gets nil if nothing is pending.
+	SetPendingOutbox(rangeID, bucketID uint64, pending *indexpb.PendingOutbox)
+}
+
 // StoredResult is a result that is final for its mutation: the range repeats its status for every later attempt.
 type StoredResult struct {
 	Sequence uint64
@@ -44,15 +50,22 @@ type StoredResult struct {
 }
 
 // NewStateMachine is Load for a replication host.
-func NewStateMachine(view *replication.View, listener ResultListener) (replication.StateMachine, error) {
+func NewStateMachine(view *replication.View, listener ResultListener, outboxListener OutboxListener) (replication.StateMachine, error) {
 	machine, err := Load(view)
-	return hostedMachine{machine, listener}, err
+	if err != nil {
+		return nil, err
+	}
+	for bucketID := range machine.outboxes.byBucketID {
+		outboxListener.SetPendingOutbox(view.Descriptor().GroupId, bucketID, machine.describeOutbox(view.Descriptor(), bucketID))
+	}
+	return hostedMachine{machine, listener, outboxListener}, nil
 }
 
 // hostedMachine adapts a Machine to replication.StateMachine.
 type hostedMachine struct {
-	machine  *Machine
-	listener ResultListener
+	machine        *Machine
+	listener       ResultListener
+	outboxListener OutboxListener
 }
 
 // awaitedBatch makes a follower compute the results that a proposer would.
@@ -95,6 +108,9 @@ func (h hostedMachine) Apply(batch *replication.Batch, command []byte) (any, err
 }
 
 func (h hostedMachine) Flush(batch *replication.Batch) error {
+	for _, outbox := range h.machine.outboxes.changed {
+		h.outboxListener.SetPendingOutbox(batch.Descriptor().GroupId, outbox.bucketID, h.machine.describeOutbox(batch.Descriptor(), outbox.bucketID))
+	}
 	h.machine.Flush(batch)
 	return nil
 }

@@ -73,12 +73,13 @@ func (c *change) completeUpload() (indexpb.Status, error) {
 	if err := c.dropUploadRows(makePrefixSpan(uploadKey), keptParts); err != nil {
 		return 0, err
 	}
+	row := indexpb.EncodeRow(&object)
 	if c.isBucketVersioned() {
-		return c.addVersion(indexpb.EncodeRow(&object), false, previous)
+		return c.addVersion(row, false, previous)
 	}
 	c.release(previous.GetLocators())
-	c.setObjectRow(indexpb.EncodeRow(&object))
-	return indexpb.Status_OK, nil
+	c.setObjectRow(row)
+	return indexpb.Status_OK, c.recordWrite(row, false, false)
 }
 
 // dropUploadRows deletes the rows in span, and releases the bytes of the parts not in keptParts.

@@ -59,5 +59,8 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	state := &c.machine.versions
 	state.lastNumber.Number = max(state.lastNumber.Number, version.VersionNumber)
 	state.isNumberChanged = true
-	return indexpb.Status_OK, c.promoteNewestVersion(nil)
+	if err := c.promoteNewestVersion(nil); err != nil {
+		return 0, err
+	}
+	return indexpb.Status_OK, c.recordVersionChange(getCreationKind(version.IsDeleteMarker), version, true)
 }

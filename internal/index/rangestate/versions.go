@@ -55,17 +55,20 @@ func (c *change) isBucketVersioned() bool {
 }
 
 // configureBucket stores the mutation's configuration, unless the range has a later one.
-func (c *change) configureBucket() indexpb.Status {
+func (c *change) configureBucket() (indexpb.Status, error) {
 	configuration := c.mutation.Arguments.GetConfiguration()
 	if configuration.GetVersion() > c.getConfiguration().GetVersion() {
 		configuration.KeepProtection(c.getConfiguration())
+		if configuration.Feed.GetId() != c.getConfiguration().GetFeed().GetId() {
+			c.resetOutbox()
+		}
 		bucketID := indexkey.BucketID(c.mutation.Key)
 		c.machine.versions.configurations[bucketID] = configuration
 		c.machine.versions.isConfigurationChanged = true
 		c.batch.SetLocal(makeConfigurationKey(bucketID), indexpb.EncodeRow(configuration))
 	}
 	c.result.Details = &indexpb.Details{NextKey: c.batch.Descriptor().EndKey}
-	return indexpb.Status_OK
+	return indexpb.Status_OK, c.deleteObsoleteOutboxRows()
 }
 
 // setObjectRow is the only way in which a key gains an object row.
@@ -130,6 +133,9 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 			c.release(nullVersion.Locators)
 		}
 	}
+	if err := c.recordWrite(row, isDeleteMarker, status == indexpb.Status_CREATED_VERSION); err != nil {
+		return 0, err
+	}
 	state := &c.machine.versions
 	state.lastNumber.Number++
 	state.isNumberChanged = true
@@ -163,6 +169,9 @@ func (c *change) deleteVersion() (indexpb.Status, error) {
 	}
 	if !version.Lock.AllowsDeletion(c.mutation.Arguments.ReachedTime, c.mutation.Arguments.BypassesGovernance) {
 		return indexpb.Status_LOCKED, nil
+	}
+	if err := c.recordVersionChange(indexpb.FeedEvent_DELETED, version, isInHistory); err != nil {
+		return 0, err
 	}
 	c.release(version.Locators)
 	if isInHistory {
@@ -219,5 +228,5 @@ func (c *change) modifyVersion(modify func(*indexpb.Object) indexpb.Status) (ind
 	} else {
 		c.batch.Set(c.makeObjectKey(), indexpb.EncodeRow(version))
 	}
-	return indexpb.Status_OK, nil
+	return indexpb.Status_OK, c.recordVersionChange(getModificationKind(c.mutation), version, isInHistory)
 }

@@ -54,7 +54,7 @@ type Schema struct {
 	// changeDigestMethod returns the receiver's digests at those entries of the request that it has recently applied.
 	changeDigestMethod rpc.Method[*backuppb.AppliedDigestList, *backuppb.AppliedDigestList]
 	ListRowSpans       func(keys *backuppb.KeySpan) []replication.Span
-	// isOmitted selects the rows that only recognize retries, which a recovery fences, and control's time record.
+	// isOmitted selects the rows that only recognize retries, which a recovery fences, outboxes, and control's time record.
 	isOmitted func(key []byte) bool
 }
 
@@ -69,7 +69,7 @@ var (
 		ListRowSpans: func(keys *backuppb.KeySpan) []replication.Span {
 			return rangestate.GetRowSpans(indexkey.Span{Start: keys.GetStart(), End: keys.GetEnd()})
 		},
-		isOmitted: func(key []byte) bool { return replication.IsLocalRow(key) && rangestate.IsResultRow(key[1:]) },
+		isOmitted: rangestate.IsUnarchivedRow,
 	}
 	ControlSchema = Schema{
 		Store:              ControlStore,

@@ -109,7 +109,7 @@ func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files 
 
 func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID uint32, rows []*clusterpb.Extent, startMs int64) *clusterpb.ErasureReport {
 	clusterMap := s.Source.Map()
-	periodMs := clusterMap.Settings().ErasurePeriodMs
+	periodMs := clusterMap.ComputeLocationErasurePeriodMs()
 	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, ErasedBeforeMs: startMs, DeadlineMs: startMs + periodMs}
 	dueCounts, outage := map[string]int{}, clusterMap.FindOutage()
 	for _, row := range rows {

@@ -98,7 +98,7 @@ func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, 
 func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
 	p.Reports.Publish(&clusterpb.ErasureReport{
 		Kind: clusterpb.ErasureReport_INDEX_STORE, ErasedBeforeMs: times.ErasedBeforeMs, Detail: detail,
-		DeadlineMs: cmp.Or(times.ErasedBeforeMs, times.StartedMs) + p.Source.Map().Settings().ErasurePeriodMs,
+		DeadlineMs: cmp.Or(times.ErasedBeforeMs, times.StartedMs) + p.Source.Map().ComputeLocationErasurePeriodMs(),
 	})
 }
 

@@ -12,9 +12,13 @@ import (
 
 // EnableVersioning enables versioning on the bucket of RunLoad.
 func (c *Cluster) EnableVersioning(ctx context.Context) error {
+	return c.ConfigureBucket(ctx, http.MethodPut, "versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+}
+
+// ConfigureBucket sends a request to a sub-resource of the bucket of RunLoad.
+func (c *Cluster) ConfigureBucket(ctx context.Context, method, subresource, body string) error {
 	target := c.buildTarget(c.Describe().Nodes)
-	body := strings.NewReader("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, target.Endpoints[0]+"/"+target.Bucket+"?versioning", body)
+	request, err := http.NewRequestWithContext(ctx, method, target.Endpoints[0]+"/"+target.Bucket+"?"+subresource, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -26,8 +30,8 @@ func (c *Cluster) EnableVersioning(ctx context.Context) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("enable versioning on bucket %q: %s", target.Bucket, response.Status)
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s /%s?%s: %s", method, target.Bucket, subresource, response.Status)
 	}
 	return nil
 }

@@ -1,0 +1,201 @@
+package s3
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/feed"
+	"github.com/tristore/tristore/internal/notification"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	maxFeedEvents = 1000
+	// maxFeedWaitSeconds is below the read timeouts of SDKs and load balancers.
+	maxFeedWaitSeconds = 20
+	// feedPollInterval bounds the time until a waiting request notices a shutdown or a revocation.
+	feedPollInterval = time.Second
+)
+
+var (
+	errNoSuchFeed    = &apiError{404, "NoSuchFeed", "The bucket has no feed. Start it with PUT /BUCKET?feed."}
+	errFeedInUse     = &apiError{409, "FeedInUse", "The notifications or the replication of the bucket need its feed. Remove them first."}
+	errFeedReset     = &apiError{409, "FeedReset", "The feed has started again, and changes may be missing. Take the newest cursor, and then list the bucket."}
+	errCursorExpired = &apiError{410, "CursorExpired", "The cursor is older than feed_retention. Take the newest cursor, and then list the bucket."}
+)
+
+// feedParameters have no parameterRule, because the URL of an object may carry parameters with such common names.
+var feedParameters = []string{"cursor", "limit", "wait", "partition", "suffix", "ping"}
+
+// feedPage is the response to GET /BUCKET?feed.
+type feedPage struct {
+	notification.Message
+	Cursor    feed.Cursor
+	Watermark string `json:",omitempty"`
+}
+
+func (r *request) putBucketFeed() error {
+	if err := r.confirmBucket(); err != nil {
+		return err
+	}
+	if err := r.enableFeed(); err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusOK)
+}
+
+func (r *request) enableFeed() error {
+	err := r.feeds.Enable(r.ctx, r.bucket.Id)
+	if r.bucket.Feed == nil {
+		r.logConfiguration(slog.Bool("feed", true), err)
+	}
+	return err
+}
+
+func (r *request) deleteBucketFeed() error {
+	if err := r.confirmBucket(); err != nil {
+		return err
+	}
+	if err := r.feeds.Disable(r.ctx, r.bucket.Id); err != nil {
+		return err
+	}
+	r.logConfiguration(slog.Bool("feed", false), nil)
+	return r.writeEmpty(http.StatusNoContent)
+}
+
+func (r *request) getBucketFeed() error {
+	limit, err := parseCount("limit", r.query.Get("limit"), maxFeedEvents)
+	if err != nil {
+		return err
+	}
+	waitSeconds, err := parseCount("wait", r.query.Get("wait"), 0)
+	if err != nil {
+		return err
+	}
+	cursor, err := r.findFeedCursor()
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(time.Duration(min(waitSeconds, maxFeedWaitSeconds)) * time.Second)
+	page := feed.Page{Next: cursor}
+	for {
+		if page, err = r.feeds.Read(r.ctx, r.bucket.Id, cursor, min(limit, maxFeedEvents), min(time.Until(deadline), feedPollInterval)); err != nil {
+			return err
+		}
+		if page.Next != cursor || limit == 0 || !time.Now().Before(deadline) || r.isStopping() {
+			break
+		}
+	}
+	if err := r.confirmAccess(); err != nil {
+		return err
+	}
+	rule := &clusterpb.NotificationRule{Events: []string{notification.AllEvents}, Prefix: r.query.Get("prefix")}
+	formatter := notification.Formatter{Bucket: r.bucket, Region: r.region, Rules: []*clusterpb.NotificationRule{rule}}
+	response := feedPage{Message: formatter.FormatEvents(page.Events), Cursor: page.Next}
+	if !page.Watermark.IsZero() {
+		response.Watermark = page.Watermark.UTC().Format(notification.TimeFormat)
+	}
+	body, err := json.Marshal(response)
+	if err != nil {
+		return err
+	}
+	r.setHeader("Content-Type", "application/json")
+	r.setHeader("Content-Length", strconv.Itoa(len(body)))
+	r.writeStatus(http.StatusOK)
+	_, err = r.writeBody(body)
+	return err
+}
+
+// findFeedCursor returns the position that the parameters cursor and partition select.
+func (r *request) findFeedCursor() (cursor feed.Cursor, err error) {
+	text, partition := r.query.Get("cursor"), r.query.Get("partition")
+	var index, count int
+	if partition != "" {
+		_, _ = fmt.Sscanf(partition, "%d/%d", &index, &count) // The comparison below covers its error.
+		if partition != fmt.Sprintf("%d/%d", index, count) || index < 0 || index >= count || count > feed.MaxPartitionCount {
+			return cursor, errInvalidArgument.withMessage("partition is %.64q, expected INDEX/COUNT with 0 <= INDEX < COUNT <= %d.", partition, feed.MaxPartitionCount)
+		}
+	}
+	switch text {
+	case "oldest":
+		cursor, err = r.feeds.GetOldestCursor(r.ctx, r.bucket.Id)
+	case "newest":
+		cursor, err = r.feeds.GetNewestCursor(r.ctx, r.bucket.Id)
+	case "":
+		err = errInvalidArgument.withMessage("The parameter cursor is missing, expected oldest, newest or the Cursor of a response.")
+	default:
+		cursor, err = feed.ParseCursor(text)
+	}
+	if partition != "" {
+		cursor = cursor.Partition(index, count)
+	}
+	return cursor, err
+}
+
+// listenBucketNotification is MinIO's extension. It sends a line of JSON for each batch of new events until the client disconnects.
+func (r *request) listenBucketNotification() error {
+	const defaultPingSeconds = 10
+	pingSeconds, err := parseCount("ping", r.query.Get("ping"), defaultPingSeconds)
+	if err != nil {
+		return err
+	}
+	// Clients also ask for events that never occur here, such as reads.
+	rule, hasKnownType := &clusterpb.NotificationRule{Prefix: r.query.Get("prefix"), Suffix: r.query.Get("suffix")}, false
+	for _, parameter := range r.query {
+		if parameter.Name == "events" && notification.IsKnownEventType(parameter.Value) {
+			rule.Events, hasKnownType = append(rule.Events, parameter.Value), true
+		}
+	}
+	if !hasKnownType {
+		return newEventTypeError(r.query.Get("events"))
+	}
+	if err := r.enableFeed(); err != nil {
+		return err
+	}
+	cursor, err := r.feeds.GetNewestCursor(r.ctx, r.bucket.Id)
+	if err != nil {
+		return err
+	}
+	formatter := &notification.Formatter{Bucket: r.bucket, Region: r.region, Rules: []*clusterpb.NotificationRule{rule}, UsesListenFormat: true}
+	r.setHeader("Content-Type", "text/event-stream")
+	r.setHeader("Transfer-Encoding", "chunked")
+	r.setHeader("X-Accel-Buffering", "no")
+	r.writeStatus(http.StatusOK)
+	return r.streamEvents(formatter, cursor, time.Duration(min(pingSeconds, defaultPingSeconds))*time.Second)
+}
+
+// streamEvents starts with an empty message, and sends another after each pingInterval without events. That detects a disconnected client.
+func (r *request) streamEvents(formatter *notification.Formatter, cursor feed.Cursor, pingInterval time.Duration) error {
+	var message notification.Message
+	for lastSendTime := (time.Time{}); !r.isStopping(); {
+		if !message.IsEmpty() || time.Since(lastSendTime) >= pingInterval {
+			line, err := json.Marshal(message)
+			if err == nil {
+				_, err = r.writeBody(append(line, '\n'))
+			}
+			if err != nil {
+				return err
+			}
+			lastSendTime = time.Now()
+		}
+		batch, err := notification.ReadBatch(r.ctx, r.feeds, r.bucket.Id, cursor, maxFeedEvents, feedPollInterval, func() *notification.Formatter { return formatter })
+		message = batch.Message
+		switch {
+		case err == nil:
+			cursor = batch.Next
+		case translateError(err).status < http.StatusInternalServerError || !timing.Sleep(r.ctx, feedPollInterval):
+			return err
+		default: // A new connection would miss the events of the outage.
+			message = notification.Message{}
+		}
+		if err := r.confirmAccess(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
