@@ -80,7 +80,7 @@ const (
 	// RepackableExtents are sealed and recoverable, have an epoch at or below the collectable epoch, and
 	// have a repack reason that is due.
 	RepackableExtents
-	// UrgentRepackableExtents are those of RepackableExtents whose reason satisfies IsUrgent.
+	// UrgentRepackableExtents are those of RepackableExtents whose reason satisfies IsUrgent. Only release 0.4.0 asks for them.
 	UrgentRepackableExtents
 )
 

@@ -47,6 +47,7 @@ var (
 	ConfirmArchiveMethod    = rpc.NewMethod[controlpb.StatusRequest, rpc.Empty](540, "control.ConfirmArchive", rpc.AnyNode)
 	ResetTimeMethod         = rpc.NewMethod[controlpb.ResetTimeRequest, controlpb.ResetTimeResponse](541, "control.ResetTime", rpc.ControlNodes)
 	ReadTimeMethod          = rpc.NewMethod[controlpb.StatusRequest, controlpb.TimeRecord](542, "control.ReadTime", rpc.GatewayNodes)
+	LeaseRewriteMethod      = rpc.NewMethod[controlpb.RewriteRequest, controlpb.RewriteLease](530, "control.LeaseRewrite", rpc.StorageNodes)
 	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )
 

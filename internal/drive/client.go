@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -26,10 +27,14 @@ type Client struct {
 	prefersLatency    bool
 	margin            uint32
 	minBytesPerSecond uint64
+	// minRepackRate is shared with the copies of the client.
+	minRepackRate *atomic.Uint64
 }
 
 // NewClient returns a client that calls through transport.
-func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
+func NewClient(transport *rpc.Transport) *Client {
+	return &Client{transport: transport, minRepackRate: new(atomic.Uint64)}
+}
 
 // WithMargin returns a client for the rebuild of an extent with that margin. Links and drives serve lower margins first.
 func (c *Client) WithMargin(margin int) *Client {
@@ -44,6 +49,9 @@ func (c *Client) WithMinRate(bytesPerSecond uint64) *Client {
 	modified.minBytesPerSecond = bytesPerSecond
 	return &modified
 }
+
+// SetMinRepackRate is WithMinRate for the later transfers of ClassRepack, by c and all its copies.
+func (c *Client) SetMinRepackRate(bytesPerSecond uint64) { c.minRepackRate.Store(bytesPerSecond) }
 
 // MinRate returns the argument of WithMinRate.
 func (c *Client) MinRate() uint64 { return c.minBytesPerSecond }
@@ -77,9 +85,13 @@ func (c *Client) AcquireLink(ctx context.Context, startTime time.Time, class Cla
 	if shard.NodeID == c.transport.NodeID() && class != ClassClient {
 		return nil, nil // The link is not used, and the drive's scheduler limits the class.
 	}
+	minBytesPerSecond := c.minBytesPerSecond
+	if class == ClassRepack {
+		minBytesPerSecond = c.minRepackRate.Load()
+	}
 	return c.Scheduler().Acquire(ctx, rpc.Transfer{
 		Priority: class.LinkPriority(), Direction: direction, Site: erasure.SlotSite(shard.Slot), NodeID: shard.NodeID,
-		ByteCount: byteCount, Deadline: startTime.Add(class.computeLinkTimeout(c.margin)), MinBytesPerSecond: c.minBytesPerSecond,
+		ByteCount: byteCount, Deadline: startTime.Add(class.computeLinkTimeout(c.margin)), MinBytesPerSecond: minBytesPerSecond,
 	})
 }
 

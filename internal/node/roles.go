@@ -149,7 +149,7 @@ func (n *Node) startStorage() {
 	n.addCloser(runner.Close)
 	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
 	gc.Start(runner, gc.Config{
-		Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook,
+		Drives: n.Drives, Reader: reader, Rewriter: rewriter, LeaseRewrite: n.Control.LeaseRewrite, Hook: n.environment.Hook,
 		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,
 	})
 	audit.Start(runner, n.Control)

@@ -108,6 +108,9 @@ const SpanLookups = Release050
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 
+// RewriteLeases adds the method control.LeaseRewrite. Without it, a node rewrites the groups that it maintains.
+const RewriteLeases = Release050
+
 // OverdueWork adds the overdue work in control's status.
 const OverdueWork = Release050
 

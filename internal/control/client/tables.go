@@ -201,3 +201,13 @@ func (c *Client) ModifyBucket(ctx context.Context, bucketID uint64, modify func(
 	})
 	return bucket, err
 }
+
+// LeaseRewrite sends request to the queue of the control leader. When it returns inputs, Map knows their groups.
+func (c *Client) LeaseRewrite(ctx context.Context, request *controlpb.RewriteRequest) (*controlpb.RewriteLease, error) {
+	request.ClusterId = c.config.Identity.ClusterID()
+	lease, err := callLeader(ctx, c, control.LeaseRewriteMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	return lease, c.RequireMapVersion(ctx, lease.MapVersion)
+}

@@ -185,7 +185,7 @@ func (x OverdueWork_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OverdueWork_Kind.Descriptor instead.
 func (OverdueWork_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -1719,6 +1719,152 @@ func (x *MapResponse) GetRollbackExcluded() bool {
 	return false
 }
 
+// RewriteRequest renews the leases of a node's batch, or asks for a batch. It needs release.RewriteLeases.
+type RewriteRequest struct {
+	state           protoimpl.MessageState   `protogen:"open.v1"`
+	ClusterId       uint64                   `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	HeldExtentIds   []uint64                 `protobuf:"fixed64,2,rep,packed,name=held_extent_ids,json=heldExtentIds,proto3" json:"held_extent_ids,omitempty"` // Empty in a request for a batch.
+	ExcludedReasons []clusterpb.RepackReason `protobuf:"varint,3,rep,packed,name=excluded_reasons,json=excludedReasons,proto3,enum=tristore.cluster.RepackReason" json:"excluded_reasons,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RewriteRequest) Reset() {
+	*x = RewriteRequest{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewriteRequest) ProtoMessage() {}
+
+func (x *RewriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewriteRequest.ProtoReflect.Descriptor instead.
+func (*RewriteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RewriteRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RewriteRequest) GetHeldExtentIds() []uint64 {
+	if x != nil {
+		return x.HeldExtentIds
+	}
+	return nil
+}
+
+func (x *RewriteRequest) GetExcludedReasons() []clusterpb.RepackReason {
+	if x != nil {
+		return x.ExcludedReasons
+	}
+	return nil
+}
+
+// RewriteLease is a batch of extents whose records share their outputs.
+type RewriteLease struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Inputs            []*clusterpb.Extent    `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`                                                     // Empty if nothing is due.
+	Reason            clusterpb.RepackReason `protobuf:"varint,2,opt,name=reason,proto3,enum=tristore.cluster.RepackReason" json:"reason,omitempty"`                 // Never MERGE.
+	OutputGeometry    uint32                 `protobuf:"varint,3,opt,name=output_geometry,json=outputGeometry,proto3" json:"output_geometry,omitempty"`              // The result of Outage.ChooseOutputGeometry for every input.
+	OutputBytes       uint64                 `protobuf:"varint,4,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`                       // The size of the first output.
+	MinBytesPerSecond uint64                 `protobuf:"varint,5,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"` // The rate of the node's rewrites on a saturated link.
+	MapVersion        uint64                 `protobuf:"varint,6,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RewriteLease) Reset() {
+	*x = RewriteLease{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewriteLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewriteLease) ProtoMessage() {}
+
+func (x *RewriteLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewriteLease.ProtoReflect.Descriptor instead.
+func (*RewriteLease) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RewriteLease) GetInputs() []*clusterpb.Extent {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *RewriteLease) GetReason() clusterpb.RepackReason {
+	if x != nil {
+		return x.Reason
+	}
+	return clusterpb.RepackReason(0)
+}
+
+func (x *RewriteLease) GetOutputGeometry() uint32 {
+	if x != nil {
+		return x.OutputGeometry
+	}
+	return 0
+}
+
+func (x *RewriteLease) GetOutputBytes() uint64 {
+	if x != nil {
+		return x.OutputBytes
+	}
+	return 0
+}
+
+func (x *RewriteLease) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
+	}
+	return 0
+}
+
+func (x *RewriteLease) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 type ExtentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1733,7 +1879,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1891,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1904,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1813,7 +1959,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1971,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1984,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1864,7 +2010,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2022,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2035,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1924,7 +2070,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2082,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2095,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -2070,7 +2216,7 @@ type OverdueWork struct {
 
 func (x *OverdueWork) Reset() {
 	*x = OverdueWork{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2228,7 @@ func (x *OverdueWork) String() string {
 func (*OverdueWork) ProtoMessage() {}
 
 func (x *OverdueWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2241,7 @@ func (x *OverdueWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueWork.ProtoReflect.Descriptor instead.
 func (*OverdueWork) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OverdueWork) GetKind() OverdueWork_Kind {
@@ -2137,7 +2283,7 @@ type OpenEpochs struct {
 
 func (x *OpenEpochs) Reset() {
 	*x = OpenEpochs{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2295,7 @@ func (x *OpenEpochs) String() string {
 func (*OpenEpochs) ProtoMessage() {}
 
 func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2308,7 @@ func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpochs.ProtoReflect.Descriptor instead.
 func (*OpenEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenEpochs) GetOldest() uint64 {
@@ -2190,7 +2336,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2348,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2361,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -2244,7 +2390,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2402,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2415,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2311,7 +2457,7 @@ type KeyReport struct {
 
 func (x *KeyReport) Reset() {
 	*x = KeyReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2469,7 @@ func (x *KeyReport) String() string {
 func (*KeyReport) ProtoMessage() {}
 
 func (x *KeyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2482,7 @@ func (x *KeyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReport.ProtoReflect.Descriptor instead.
 func (*KeyReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyReport) GetMasterKeyIds() []uint64 {
@@ -2519,7 +2665,20 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"time_epoch\x18H \x01(\x04R\ttimeEpoch\x12\"\n" +
 	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12+\n" +
-	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xb4\x01\n" +
+	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xa2\x01\n" +
+	"\x0eRewriteRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
+	"\x0fheld_extent_ids\x18\x02 \x03(\x06R\rheldExtentIds\x12I\n" +
+	"\x10excluded_reasons\x18\x03 \x03(\x0e2\x1e.tristore.cluster.RepackReasonR\x0fexcludedReasons\"\x96\x02\n" +
+	"\fRewriteLease\x120\n" +
+	"\x06inputs\x18\x01 \x03(\v2\x18.tristore.cluster.ExtentR\x06inputs\x126\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\x06reason\x12'\n" +
+	"\x0foutput_geometry\x18\x03 \x01(\rR\x0eoutputGeometry\x12!\n" +
+	"\foutput_bytes\x18\x04 \x01(\x04R\voutputBytes\x12/\n" +
+	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecond\x12\x1f\n" +
+	"\vmap_version\x18\x06 \x01(\x04R\n" +
+	"mapVersion\"\xb4\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -2608,7 +2767,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
@@ -2630,60 +2789,66 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),        // 17: tristore.control.HeartbeatRequest
 	(*MapRequest)(nil),              // 18: tristore.control.MapRequest
 	(*MapResponse)(nil),             // 19: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 20: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 21: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 22: tristore.control.StatusRequest
-	(*Status)(nil),                  // 23: tristore.control.Status
-	(*OverdueWork)(nil),             // 24: tristore.control.OverdueWork
-	(*OpenEpochs)(nil),              // 25: tristore.control.OpenEpochs
-	(*PartialProgress)(nil),         // 26: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 27: tristore.control.NodeStatus
-	(*KeyReport)(nil),               // 28: tristore.control.KeyReport
-	nil,                             // 29: tristore.control.Status.OpenEpochsEntry
-	(*clusterpb.MapUpdate)(nil),     // 30: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 31: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 32: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 33: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 34: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 35: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 36: tristore.cluster.GroupSummary
+	(*RewriteRequest)(nil),          // 20: tristore.control.RewriteRequest
+	(*RewriteLease)(nil),            // 21: tristore.control.RewriteLease
+	(*ExtentsRequest)(nil),          // 22: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 23: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 24: tristore.control.StatusRequest
+	(*Status)(nil),                  // 25: tristore.control.Status
+	(*OverdueWork)(nil),             // 26: tristore.control.OverdueWork
+	(*OpenEpochs)(nil),              // 27: tristore.control.OpenEpochs
+	(*PartialProgress)(nil),         // 28: tristore.control.PartialProgress
+	(*NodeStatus)(nil),              // 29: tristore.control.NodeStatus
+	(*KeyReport)(nil),               // 30: tristore.control.KeyReport
+	nil,                             // 31: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),     // 32: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 33: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 34: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 35: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 36: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 37: tristore.cluster.ErasureReport
+	(clusterpb.RepackReason)(0),     // 38: tristore.cluster.RepackReason
+	(*clusterpb.GroupSummary)(nil),  // 39: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	30, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	32, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	8,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	31, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	31, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	33, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	33, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	10, // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	9,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
 	5,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
 	4,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
-	32, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	34, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	11, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	31, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	33, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	14, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	33, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	34, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	35, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	36, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	35, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	26, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	37, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	28, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
 	16, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	28, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
+	30, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
 	14, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	31, // 21: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	36, // 22: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	27, // 23: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	26, // 24: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	29, // 25: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
-	24, // 26: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
-	2,  // 27: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
-	17, // 28: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	25, // 29: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	38, // 21: tristore.control.RewriteRequest.excluded_reasons:type_name -> tristore.cluster.RepackReason
+	33, // 22: tristore.control.RewriteLease.inputs:type_name -> tristore.cluster.Extent
+	38, // 23: tristore.control.RewriteLease.reason:type_name -> tristore.cluster.RepackReason
+	33, // 24: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	39, // 25: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	29, // 26: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	28, // 27: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	31, // 28: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	26, // 29: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
+	2,  // 30: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
+	17, // 31: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	27, // 32: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2710,7 +2875,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/rewrite"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/release"
@@ -40,6 +41,7 @@ type leader struct {
 	progress        progressWindow
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
+	rewrites        *rewrite.Queue
 	// overdueWork is nil before the first scan.
 	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 
@@ -72,7 +74,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 				return
 			}
 		}
-		l.liveness = newLiveness()
+		l.liveness, l.rewrites = newLiveness(), rewrite.NewQueue()
 		s.leader.Store(l)
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)

@@ -30,6 +30,8 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/rewrite"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/fault"
@@ -67,7 +69,9 @@ type Config struct {
 	// Reader uses a background class.
 	Reader   *reader.Reader
 	Rewriter *repack.Rewriter
-	Hook     fault.Hook
+	// LeaseRewrite calls control.LeaseRewriteMethod.
+	LeaseRewrite func(context.Context, *controlpb.RewriteRequest) (*controlpb.RewriteLease, error)
+	Hook         fault.Hook
 	// QuarantineFile keeps the quarantines of stray files.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
@@ -86,7 +90,10 @@ func Start(runner *maintenance.Runner, config Config) {
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
 	s.expiredTombstones = map[uint32]map[tombstone]bool{}
 	runner.Schedule("collect extents", c.collectGroups)
-	runner.Schedule("repack extents", (&repacker{collector: c, outputLimits: map[clusterpb.RepackReason]uint64{}}).repackDueExtents)
+	r := &repacker{collector: c, localQueue: rewrite.NewQueue()}
+	for range config.Rewriter.Limits.BatchCount {
+		runner.Schedule("repack extents", r.rewriteDueBatches)
+	}
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
 	runner.Schedule("search the index for unrecoverable extents", (&indexSearcher{collector: c}).collectUnrecoverable)
 }

@@ -5,56 +5,50 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/rewrite"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/timing"
 )
 
-const (
-	// maxRepackCandidates bounds the extents that one round considers for each urgent reason, and for the others together.
-	maxRepackCandidates = 4096
-	// concurrentMeasurements is the number of emptied inputs that are measured at once.
-	concurrentMeasurements = 4
-	// A failed output divides the size of the next by outputLimitFactor, and a successful one multiplies it.
-	outputLimitFactor = 4
-	minOutputLimit    = 1 << 20
-)
+// concurrentMeasurements is the number of emptied inputs that are measured at once.
+const concurrentMeasurements = 4
 
-// repacker finds the referenced records of the due extents in its node's groups, and has them rewritten.
+// repacker leases batches of due extents, finds their referenced records, and has them rewritten. It is safe for concurrent use.
 type repacker struct {
 	*collector
-	// outputLimits shrink after failures. A failed output occupies space until its quarantine ends, and a
-	// smaller one may fit into the reserve of a full drive, or between two faults.
-	outputLimits map[clusterpb.RepackReason]uint64
+	// localQueue holds the groups that the node maintains, until the cluster supports release.RewriteLeases.
+	localQueue *rewrite.Queue
 }
 
-// repackDueExtents keeps the reasons independent, because each may use different space. Each has its own candidates
-// and output limit, and a failure ends the round only for its reason.
-func (r *repacker) repackDueExtents(ctx context.Context) error {
-	rows, err := r.listCandidates(ctx)
-	if err != nil {
-		return err
-	}
+// rewriteDueBatches keeps the reasons independent, because each may use different space. A failure ends the round only for its reason.
+func (r *repacker) rewriteDueBatches(ctx context.Context) error {
+	var failedReasons []clusterpb.RepackReason
 	var inputErr, outputErr error
-	for batch := r.selectBatch(rows); len(batch.Inputs) > 0; batch = r.selectBatch(rows) {
-		outputLimit := r.getOutputLimit(batch.Reason)
+	for r.canWriteOutputs() {
+		batch, err := r.callQueue(ctx, &controlpb.RewriteRequest{ExcludedReasons: failedReasons})
+		if len(batch.GetInputs()) == 0 || err != nil {
+			return errors.Join(inputErr, outputErr, err)
+		}
+		r.config.Drives.SetMinRepackRate(batch.MinBytesPerSecond)
+		stopRenewals := r.startRenewals(ctx, batch)
 		readErr, err := r.rewriteBatch(ctx, batch)
 		if err == nil {
-			rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.Inputs, row) })
-			r.outputLimits[batch.Reason] = outputLimit * outputLimitFactor
 			inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
-			continue
+		} else {
+			failedReasons = append(failedReasons, batch.Reason)
 		}
-		rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return repack.GetBatchReason(row) == batch.Reason })
-		r.outputLimits[batch.Reason] = max(outputLimit/outputLimitFactor, minOutputLimit)
-		// The drives lack headroom until a quarantine ends, and the next round makes a new plan.
+		stopRenewals()
+		// The drives lack headroom until a quarantine ends, and the next attempt makes a new plan.
 		if !errors.Is(err, cluster.ErrNoWritableGroup) && !errors.Is(err, repack.ErrOutdatedPlan) {
 			outputErr = cmp.Or(outputErr, err)
 		}
@@ -62,84 +56,66 @@ func (r *repacker) repackDueExtents(ctx context.Context) error {
 	return errors.Join(inputErr, outputErr)
 }
 
-// listCandidates returns the first due rows. If there are more, it lists the urgent ones separately, so that
-// the backlog of a paused reason hides none of them.
-func (r *repacker) listCandidates(ctx context.Context) ([]*clusterpb.Extent, error) {
+// canWriteOutputs is false on a node that cannot reach every drive, unless no other node would maintain its groups.
+func (r *repacker) canWriteOutputs() bool {
 	clusterMap := r.Source.Map()
-	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListMaintainedGroups(r.NodeID), Filter: cluster.RepackableExtents, Limit: maxRepackCandidates}
-	rows, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]*clusterpb.Extent, error) { return r.Table.ListExtents(ctx, query) })
-	if err != nil || len(rows) < query.Limit {
-		return rows, err
-	}
-	query.Filter = cluster.UrgentRepackableExtents
-	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return cluster.IsUrgent(row.RepackReason) })
-	rowCounts := map[clusterpb.RepackReason]int{}
-	outage, nowMs := clusterMap.FindOutage(), r.Clock.Now().UnixMilli()
-	err = cluster.VisitExtentsWithTimeout(ctx, r.Table, query, maintenance.CallTimeout, func(row *clusterpb.Extent) error {
-		if _, isPermitted := repack.ChooseOutputGeometry(clusterMap, outage, row, nowMs); !isPermitted {
-			return nil
-		}
-		if rowCounts[row.RepackReason]++; cluster.IsUrgent(row.RepackReason) && rowCounts[row.RepackReason] <= maxRepackCandidates {
-			rows = append(rows, row)
-		}
-		return nil
-	})
-	return rows, err
+	node := clusterMap.Nodes[r.NodeID]
+	return node.GetState() != clusterpb.Node_REMOVED && (!node.GetPartitioned() || len(clusterMap.ListMaintainedGroups(r.NodeID)) > 0)
 }
 
-func (r *repacker) getOutputLimit(reason clusterpb.RepackReason) uint64 {
-	maxBytes := r.Source.Map().Settings().ExtentMaxBytes
-	return min(cmp.Or(r.outputLimits[reason], maxBytes), maxBytes)
+func (r *repacker) callQueue(ctx context.Context, request *controlpb.RewriteRequest) (*controlpb.RewriteLease, error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	clusterMap := r.Source.Map()
+	switch {
+	case clusterMap.Supports(release.RewriteLeases):
+		return r.config.LeaseRewrite(ctx, request)
+	case len(request.HeldExtentIds) > 0:
+		r.localQueue.RenewLeases(r.NodeID, request.HeldExtentIds, clusterMap.Settings())
+		return &controlpb.RewriteLease{}, nil
+	}
+	view := rewrite.View{
+		Map: clusterMap, NowMs: r.Clock.Now().UnixMilli(), GroupIDs: clusterMap.ListMaintainedGroups(r.NodeID),
+		ListExtents: func(query cluster.ExtentQuery) ([]*clusterpb.Extent, error) { return r.Table.ListExtents(ctx, query) },
+	}
+	return r.localQueue.LeaseBatch(ctx, view, r.NodeID, request.ExcludedReasons)
 }
 
-// selectBatch omits the rows whose rewrite is paused, and those that another node maintains by now.
-// Unless it is urgent, an extent that lacks a shard is left to repair.
-func (r *repacker) selectBatch(rows []*clusterpb.Extent) repack.Batch {
-	clusterMap := r.Source.Map()
-	outage, nowMs := clusterMap.FindOutage(), r.Clock.Now().UnixMilli()
-	type output struct {
-		reason   clusterpb.RepackReason
-		geometry erasure.Geometry
+// startRenewals keeps the lease of batch until stop is called. A rewrite that loses it continues, because that is safe.
+func (r *repacker) startRenewals(ctx context.Context, batch *controlpb.RewriteLease) (stop func()) {
+	request := &controlpb.RewriteRequest{}
+	for _, row := range batch.Inputs {
+		request.HeldExtentIds = append(request.HeldExtentIds, row.Id)
 	}
-	isAllowed := map[output]bool{}
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row *clusterpb.Extent) bool {
-		geometry, isPermitted := repack.ChooseOutputGeometry(clusterMap, outage, row, nowMs)
-		key := output{row.RepackReason, geometry}
-		if _, isKnown := isAllowed[key]; !isKnown {
-			_, isAllowed[key] = repack.PlanAllocation(clusterMap, row.RepackReason, geometry)
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	renewals.Go(func() {
+		for timing.Sleep(ctx, rewrite.ComputeRenewalInterval(r.Source.Map().Settings())) {
+			if _, err := r.callQueue(ctx, request); err != nil {
+				r.Logger.Debug("the lease of a rewrite was not renewed", "error", err)
+			}
 		}
-		return !isPermitted || !isAllowed[key] || !cluster.IsUrgent(row.RepackReason) && !row.MissingSlots().IsEmpty() ||
-			clusterMap.GroupMaintainer(clusterMap.Groups[cluster.ExtentGroupID(row.Id)]) != r.NodeID
 	})
-	if len(rows) == 0 {
-		return repack.Batch{}
+	return func() {
+		cancel()
+		renewals.Wait()
 	}
-	getOutputGeometry := func(row *clusterpb.Extent) erasure.Geometry {
-		geometry, _ := outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
-		return geometry
-	}
-	geometry, settings := getOutputGeometry(rows[0]), clusterMap.Settings()
-	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return getOutputGeometry(row) != geometry })
-	batch := repack.SelectBatch(rows, r.getOutputLimit(repack.SelectBatchReason(rows)), func(row *clusterpb.Extent) bool {
-		return nowMs-row.SealedMs >= 2*settings.RepackAgeMs || row.SealedMs > nowMs
-	})
-	batch.OutputGeometry = geometry
-	return batch
 }
 
 // rewriteBatch moves the referenced records of the inputs. An input that cannot be read causes readErr, and does not stop the others.
-func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readErr, err error) {
-	plan := repack.Plan{StartedMs: r.Clock.Now().UnixMilli()}
+func (r *repacker) rewriteBatch(ctx context.Context, batch *controlpb.RewriteLease) (readErr, err error) {
+	plan, outputBytes := repack.Plan{StartedMs: r.Clock.Now().UnixMilli()}, batch.OutputBytes
 	executePlan := func() {
 		var recordErr error
 		recordErr, err = r.config.Rewriter.Execute(ctx, &plan, batch)
 		readErr = cmp.Or(readErr, recordErr)
+		outputBytes = min(outputBytes*rewrite.OutputSizeFactor, r.Source.Map().Settings().ExtentMaxBytes)
 	}
 	for _, row := range batch.Inputs {
 		_, scanErr := r.measureLiveBytes(ctx, row, func(_ context.Context, entries []format.RecordEntry) error {
 			for index := 0; index < len(entries) && err == nil; index++ {
 				plan.AddRecord(entries[index])
-				if plan.IsFull(r.getOutputLimit(batch.Reason), r.config.Rewriter.Limits) {
+				if plan.IsFull(outputBytes, r.config.Rewriter.Limits) {
 					executePlan()
 				}
 			}
@@ -157,7 +133,7 @@ func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readEr
 }
 
 // collectInputs quarantines the inputs that a new measurement proves unreferenced.
-func (r *repacker) collectInputs(ctx context.Context, batch repack.Batch) error {
+func (r *repacker) collectInputs(ctx context.Context, batch *controlpb.RewriteLease) error {
 	var workers errgroup.Group
 	workers.SetLimit(concurrentMeasurements)
 	for _, row := range batch.Inputs {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
@@ -177,7 +178,7 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 		for _, entry := range entries {
 			plan.AddRecord(entry)
 		}
-		readErr, err := c.config.Rewriter.Execute(ctx, &plan, repack.Batch{Reason: clusterpb.RepackReason_COMPACT})
+		readErr, err := c.config.Rewriter.Execute(ctx, &plan, &controlpb.RewriteLease{Reason: clusterpb.RepackReason_COMPACT})
 		if err != nil || readErr != nil && !errors.Is(readErr, format.ErrCorrupt) {
 			return 0, errors.Join(readErr, err)
 		}

@@ -10,7 +10,8 @@
 //     in its output, and the other copy is ordinary garbage (I5).
 //  4. ChooseReason gives an output without garbage no reason but MERGE or NONE, except with higher Limits than
 //     those that wrote it, and a merge grows each of its inputs by half or more. The output of an outage has the
-//     reason REENCODE, which waits for the absent site. Repacking therefore ends.
+//     reason REENCODE, which waits for the absent site. Repacking therefore ends, with
+//     probability 1 if the nodes that assess and write have different Limits.
 //  5. An output survives every loss that its inputs survive (cluster.Outage.ChooseOutputGeometry).
 package repack
 
@@ -84,16 +85,6 @@ func (c Contents) gainsFromPacking(row *clusterpb.Extent, target erasure.Geometr
 	// A repacked stripe is at least half full, unless it is the last.
 	savesReads := c.stripeCount > 2*stripeCount && float64(c.photoReadCount) > maxReadsPerPhoto*float64(c.photoCount)
 	return packedBlocks*100 <= currentBlocks*(100-minSavedPercent) || savesReads
-}
-
-// ChooseOutputGeometry returns the result of outage.ChooseOutputGeometry for row, and false also if that output would
-// gain nothing: without the absent site, a re-encoding can only correct parity or erase garbage.
-func ChooseOutputGeometry(clusterMap *cluster.Map, outage cluster.Outage, row *clusterpb.Extent, nowMs int64) (erasure.Geometry, bool) {
-	geometry, isPermitted := outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
-	if geometry != 0 && row.RepackReason == clusterpb.RepackReason_REENCODE {
-		return geometry, row.HasWrongParity || row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, nowMs)
-	}
-	return geometry, isPermitted
 }
 
 // IsSparse reports whether the garbage of row has reached the compaction threshold.

@@ -17,6 +17,13 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 )
 
+const (
+	merge    = clusterpb.RepackReason_MERGE
+	pack     = clusterpb.RepackReason_PACK
+	reencode = clusterpb.RepackReason_REENCODE
+	compact  = clusterpb.RepackReason_COMPACT
+)
+
 // buildMap returns a map with one healthy group of each width, with IDs from 1.
 func buildMap(t *testing.T, widths ...int) *cluster.Map {
 	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings()}}

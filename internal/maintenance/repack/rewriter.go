@@ -10,7 +10,8 @@ import (
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/rewrite"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
@@ -35,7 +36,7 @@ var FaultPoints = []fault.Point{PointBeforeAllocate, PointAfterAllocate, PointAf
 // ErrOutdatedPlan reports that the records must be measured again.
 var ErrOutdatedPlan = errors.New("the plan predates an erasure request")
 
-// Rewriter executes plans. It holds one stripe in memory at a time.
+// Rewriter executes plans. It is safe for concurrent use.
 type Rewriter struct {
 	maintenance.Dependencies
 	Limits Limits
@@ -55,42 +56,23 @@ func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *pac
 	}
 }
 
-// PlanAllocation returns the request for an output, and false while rewrites for that reason are paused.
-// Packing waits for the widest code and for spare capacity. The other reasons take the widest code that is
-// available, and compaction, which frees space, may use the reserve. geometry is a result of Outage.ChooseOutputGeometry,
-// which must still apply.
-func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason, geometry erasure.Geometry) (cluster.AllocationRequest, bool) {
-	outage := clusterMap.FindOutage()
-	if current, isPermitted := outage.ChooseOutputGeometry(geometry); !isPermitted || current != geometry {
-		return cluster.AllocationRequest{}, false
+// Execute moves the records of plan to new extents, and empties plan. A record that cannot be read stays
+// where it is and does not stop the others; readErr is one such failure, and matches format.ErrCorrupt only if all do.
+func (r *Rewriter) Execute(ctx context.Context, plan *Plan, batch *controlpb.RewriteLease) (readErr, err error) {
+	defer func() { *plan = Plan{StartedMs: plan.StartedMs} }()
+	for len(plan.records) > 0 && err == nil {
+		var recordErr error
+		recordErr, err = r.writeOutput(ctx, plan, batch)
+		readErr = selectReadError(readErr, recordErr)
 	}
-	// An erasure may free almost nothing, and a rewrite without a site adds no protection.
-	needsHeadroom := !cluster.IsUrgent(reason) || reason == clusterpb.RepackReason_ERASE || reason == clusterpb.RepackReason_REENCODE && geometry != 0
-	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: needsHeadroom, Geometry: geometry}
-	targetWidth := clusterMap.FindRepackWidth()
-	for _, group := range clusterMap.Groups {
-		width := len(group.DriveIds)
-		isAllowed := width == targetWidth || width < targetWidth && cluster.IsUrgent(reason)
-		if geometry != 0 {
-			isAllowed = width == geometry.Width()
-		}
-		if isAllowed && width > request.RepackWidth && outage.AcceptsRepackedExtents(group) && (request.UseReserve || clusterMap.FindFullSlots(group).IsEmpty()) {
-			request.RepackWidth = width
-		}
-	}
-	return request, request.RepackWidth > 0 && !clusterMap.AreDeletionsSuspended()
+	return readErr, err
 }
 
-// Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
-// where it is and does not stop the others; readErr is one such failure, and matches format.ErrCorrupt only if all do.
-func (r *Rewriter) Execute(ctx context.Context, plan *Plan, batch Batch) (readErr, err error) {
-	defer func() { *plan = Plan{StartedMs: plan.StartedMs} }()
-	if len(plan.records) == 0 {
-		return nil, nil
-	}
+// writeOutput is Execute for one output. It leaves those records in plan that it does not reach within maxCopyDuration.
+func (r *Rewriter) writeOutput(ctx context.Context, plan *Plan, batch *controlpb.RewriteLease) (readErr, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	request, ok := PlanAllocation(r.Source.Map(), batch.Reason, batch.OutputGeometry)
+	request, ok := rewrite.PlanAllocation(r.Source.Map(), batch.Reason, erasure.Geometry(batch.OutputGeometry))
 	if !ok {
 		return nil, cluster.ErrNoWritableGroup
 	}
@@ -99,7 +81,7 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, batch Batch) (readEr
 	}
 	// Control converts OutputBytes to the bytes of a slot by the three-site code.
 	threeSiteGeometry := erasure.DefaultGeometry(request.RepackWidth)
-	geometry := cmp.Or(batch.OutputGeometry, threeSiteGeometry)
+	geometry := cmp.Or(request.Geometry, threeSiteGeometry)
 	request.OutputBytes = plan.recordBytes * uint64(threeSiteGeometry.DataShards()) / uint64(geometry.DataShards())
 	r.hook.Reach(PointBeforeAllocate)
 	output, err := r.packer.Open(ctx, request)
@@ -112,21 +94,9 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, batch Batch) (readEr
 		return nil, err
 	}
 
-	var written []*outputRecord
-	for _, stripe := range plan.divideIntoStripes(output.Geometry(), r.Limits) {
-		readable, records, err := r.readStripe(ctx, stripe)
-		readErr = selectReadError(readErr, err)
-		if len(records) == 0 {
-			continue
-		}
-		if err := output.AppendStripe(ctx, records); err != nil {
-			return readErr, err
-		}
-		written = append(written, readable...)
-		r.hook.Reach(PointAfterStripe)
-	}
-	if len(written) == 0 {
-		return readErr, nil
+	written, readErr, err := r.copyRecords(ctx, plan, output)
+	if err != nil || len(written) == 0 {
+		return readErr, err
 	}
 	if err := output.Seal(ctx); err != nil {
 		return readErr, err

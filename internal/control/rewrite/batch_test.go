@@ -1,4 +1,4 @@
-package repack
+package rewrite
 
 import (
 	"math"
@@ -27,8 +27,7 @@ func TestSelectBatch(t *testing.T) {
 		"a partial output waits":              {sizes{pack: {10, 20}}, false, nil},
 		"until an input is overdue":           {sizes{pack: {10, 20}}, true, []uint64{10, 20}},
 		"a full output does not wait":         {sizes{pack: {40, 41, 42}}, false, []uint64{40, 41}},
-		"compaction is first":                 {sizes{pack: {90}, reencode: {2}, compact: {1}}, false, []uint64{1}},
-		"re-encoding does not wait":           {sizes{pack: {90}, reencode: {2}}, false, []uint64{2}},
+		"re-encoding does not wait":           {sizes{reencode: {2}}, false, []uint64{2}},
 		"one small extent stays":              {sizes{merge: {5}}, true, nil},
 		"a much larger extent is not merged":  {sizes{merge: {40, 3}, pack: {2}}, true, []uint64{2, 3}},
 		"extents of similar size are merged":  {sizes{merge: {40, 1, 30}}, true, []uint64{1, 30, 40}},
@@ -41,7 +40,7 @@ func TestSelectBatch(t *testing.T) {
 			}
 		}
 		var actual []uint64
-		for _, row := range SelectBatch(rows, 100, func(*clusterpb.Extent) bool { return test.isOverdue }).Inputs {
+		for _, row := range selectBatch(getBatchReason(rows[0].RepackReason), rows, 100, func(*clusterpb.Extent) bool { return test.isOverdue }).inputs {
 			actual = append(actual, row.RecordBytes)
 		}
 		if !slices.Equal(actual, test.expected) {
@@ -72,14 +71,14 @@ func TestYearOfDailyLoad(t *testing.T) {
 			getAgeMs := func(row *clusterpb.Extent) int64 { return now.Milliseconds() - row.SealedMs }
 			for budgetBytes = min(budgetBytes, 0) + repackBytesPerSecond*step.Seconds(); budgetBytes > 0; {
 				due := slices.DeleteFunc(slices.Clone(rows), func(row *clusterpb.Extent) bool { return getAgeMs(row) < settings.RepackAgeMs })
-				batch := SelectBatch(due, settings.ExtentMaxBytes, func(row *clusterpb.Extent) bool { return getAgeMs(row) >= 2*settings.RepackAgeMs })
-				if len(batch.Inputs) == 0 {
+				batch := selectBatch(pack, due, settings.ExtentMaxBytes, func(row *clusterpb.Extent) bool { return getAgeMs(row) >= 2*settings.RepackAgeMs })
+				if len(batch.inputs) == 0 {
 					break
 				}
-				if oldest := batch.Inputs[0]; oldest.RepackReason == pack {
+				if oldest := batch.inputs[0]; oldest.RepackReason == pack {
 					maxAge = max(maxAge, cluster.Duration(getAgeMs(oldest)))
 				}
-				rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.Inputs, row) })
+				rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.inputs, row) })
 				copiedBytes += float64(batch.liveBytes)
 				budgetBytes -= float64(batch.liveBytes)
 				if batch.liveBytes < settings.ExtentMaxBytes/2 {

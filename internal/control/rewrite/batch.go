@@ -1,0 +1,73 @@
+package rewrite
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// batch is the inputs whose records share an output.
+type batch struct {
+	// reason is COMPACT, REENCODE, ERASE or PACK. A batch of the last kind also takes inputs with the reason MERGE.
+	reason    clusterpb.RepackReason
+	inputs    []*clusterpb.Extent
+	liveBytes uint64
+}
+
+func countLiveBytes(row *clusterpb.Extent) uint64 {
+	return row.RecordBytes - min(row.GarbageBytes, row.RecordBytes)
+}
+
+// isFull accepts three quarters of outputBytes, so that a full input gets an output of its own.
+func (b *batch) isFull(outputBytes uint64) bool { return b.liveBytes >= outputBytes/4*3 }
+
+func (b *batch) addUntilFull(rows []*clusterpb.Extent, outputBytes uint64) {
+	for _, row := range rows {
+		if b.isFull(outputBytes) {
+			return
+		}
+		b.inputs = append(b.inputs, row)
+		b.liveBytes += countLiveBytes(row)
+	}
+}
+
+// getBatchReason returns the reason of the batches that take an extent with reason.
+func getBatchReason(reason clusterpb.RepackReason) clusterpb.RepackReason {
+	if reason == clusterpb.RepackReason_MERGE {
+		return clusterpb.RepackReason_PACK
+	}
+	return reason
+}
+
+// selectBatch returns the next batch from rows, which are due and have one batch reason. It has no inputs if the rows
+// should wait for others: an output is partly filled only if it is urgent, or if an input is overdue.
+func selectBatch(reason clusterpb.RepackReason, rows []*clusterpb.Extent, outputBytes uint64, isOverdue func(*clusterpb.Extent) bool) batch {
+	byReason := map[clusterpb.RepackReason][]*clusterpb.Extent{}
+	for _, row := range slices.SortedFunc(slices.Values(rows), func(a, b *clusterpb.Extent) int { return cmp.Compare(a.SealedMs, b.SealedMs) }) {
+		byReason[row.RepackReason] = append(byReason[row.RepackReason], row)
+	}
+	selected := batch{reason: reason}
+	selected.addUntilFull(byReason[selected.reason], outputBytes)
+	if selected.reason != clusterpb.RepackReason_PACK {
+		return selected
+	}
+
+	packCount := len(selected.inputs)
+	small := byReason[clusterpb.RepackReason_MERGE]
+	slices.SortStableFunc(small, func(a, b *clusterpb.Extent) int { return cmp.Compare(countLiveBytes(a), countLiveBytes(b)) })
+	selected.addUntilFull(small, outputBytes)
+	// An extent is merged only if it grows by half, so a byte is copied a logarithmic number of times.
+	for len(selected.inputs) > packCount {
+		largestBytes := countLiveBytes(selected.inputs[len(selected.inputs)-1])
+		if len(selected.inputs) > 1 && 2*selected.liveBytes >= 3*largestBytes {
+			break
+		}
+		selected.inputs = selected.inputs[:len(selected.inputs)-1]
+		selected.liveBytes -= largestBytes
+	}
+	if !selected.isFull(outputBytes) && !slices.ContainsFunc(selected.inputs, isOverdue) {
+		return batch{}
+	}
+	return selected
+}
