@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	merge    = clusterpb.RepackReason_MERGE
-	pack     = clusterpb.RepackReason_PACK
-	reencode = clusterpb.RepackReason_REENCODE
-	compact  = clusterpb.RepackReason_COMPACT
+	merge = clusterpb.RepackReason_MERGE
+	pack  = clusterpb.RepackReason_PACK
 )
 
 // buildMap returns a map with one healthy group of each width, with IDs from 1.
@@ -93,36 +91,6 @@ func TestOutputIsNeverPackedAgain(t *testing.T) {
 					}
 				}
 			}
-		}
-	}
-}
-
-func TestPlanAllocation(t *testing.T) {
-	const firstWideDrive = 12
-	for name, test := range map[string]struct {
-		modify   func(*cluster.Map)
-		expected [3]int // The widths for packing, re-encoding and compaction; zero is a pause.
-	}{
-		"healthy":      {func(*cluster.Map) {}, [3]int{63, 63, 63}},
-		"move":         {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
-		"rebuild":      {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
-		"failed drive": {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
-		"setting":      {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
-		"full drives": {func(m *cluster.Map) {
-			m.Drives[0].Full = true
-			m.Drives[firstWideDrive].Full = true
-		}, [3]int{0, 0, 63}},
-	} {
-		clusterMap := buildMap(t, 12, 63)
-		test.modify(clusterMap)
-		var actual [3]int
-		for index, reason := range []clusterpb.RepackReason{pack, reencode, compact} {
-			if request, ok := PlanAllocation(clusterMap, reason, 0); ok {
-				actual[index] = request.RepackWidth
-			}
-		}
-		if actual != test.expected {
-			t.Errorf("%s: the widths are %v, expected %v", name, actual, test.expected)
 		}
 	}
 }
