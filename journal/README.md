@@ -391,6 +391,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Dividing 204 cores](reference-cluster.md)
 - [Client latency during repacking](repacking-latency.md)
 - [Repacking](repacking.md)
+- [The queue of rewrites](rewrite-queue.md)
 - [Overdue background work](overdue-work.md)
 - [Rebuilding from the triple, and one order for background work](rebuild-order.md)
 - [Relayed triples, scheduled sums and short backfills](relayed-triples.md)

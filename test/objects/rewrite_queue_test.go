@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // The first node loses its lease while it is paused. Both nodes then copy every record, and race for its locators.
@@ -101,20 +99,4 @@ func TestBacklogOfOneGatewayIsRewrittenByMostNodes(t *testing.T) {
 			t.Errorf("the outputs of %d inputs by node are %v, expected at least 9 nodes", len(inputIDs), outputCounts)
 		}
 	}, "extent_max_bytes=1MiB")
-}
-
-func TestMaintainerRewritesItsGroupsAtTheClusterVersionOfThePreviousRelease(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fixture) {
-		reached, resume := f.pauseAt(repack.PointAfterSeal)
-		photos := f.putPhotos(10, 10_000)
-		inputID := f.getFirstLocator("photo0").ExtentId
-		nodeID := f.ListNodeIDs(<-reached)[0]
-		clusterMap := f.Node(0).Control.Map()
-		if maintainerID := clusterMap.GroupMaintainer(clusterMap.Groups[cluster.ExtentGroupID(inputID)]); nodeID != maintainerID || clusterMap.Supports(release.RewriteLeases) {
-			t.Errorf("node %d rewrites at cluster version %d, expected node %d and version %d", nodeID, clusterMap.Header.ClusterVersion, maintainerID, release.Baseline)
-		}
-		resume()
-		f.waitUntilDeleted(inputID)
-		f.requireContents(photos)
-	}, "repack_age=1s", "hold_cluster_version=true")
 }

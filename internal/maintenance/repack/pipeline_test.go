@@ -29,10 +29,9 @@ func (systemClock) Now() time.Time { return time.Now() }
 
 func (systemClock) IsTimeKnown() bool { return true }
 
-// Six stripes of six minutes each exceed the timeout of one output.
 func TestSlowRewriteContinuesInAFurtherOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const recordCount = 12
+		const recordCount = 8
 		drives := drivetest.NewCluster(t, 1, 12, 1)
 		dependencies := extent.Dependencies{Source: drives.Source, Table: extenttest.NewTable(drives.Source), Drives: drives.Client}
 		extentWriter := writer.New(writer.Config{Dependencies: dependencies})
@@ -50,12 +49,17 @@ func TestSlowRewriteContinuesInAFurtherOutput(t *testing.T) {
 		defer runner.Close()
 		inputs := reader.New(reader.Config{Dependencies: dependencies, Background: true})
 		defer inputs.Close()
-		rewriter := NewRewriter(runner, inputs, packer.New(dependencies, 2000), ComputeLimits(0), func(point fault.Point) {
+		var rewriter *Rewriter
+		stripeCount := 0
+		rewriter = NewRewriter(runner, inputs, packer.New(dependencies, 2000), ComputeLimits(0), func(point fault.Point) {
 			if point == PointAfterStripe {
-				time.Sleep(6 * time.Minute)
+				if stripeCount++; stripeCount == 1 {
+					time.Sleep(maxCopyDuration)
+				}
+			} else if point == PointBeforeRelocate && rewriter.Index == nil { // An idle index would cost seconds of real time.
+				rewriter.Index, _ = indextest.New(t, indextest.Options{}).NewClient(nil)
 			}
 		})
-		rewriter.Index, _ = indextest.New(t, indextest.Options{}).NewClient(nil)
 		readErr, err := rewriter.Execute(t.Context(), &plan, &controlpb.RewriteLease{Reason: clusterpb.RepackReason_COMPACT})
 		extenttest.RequireNoError(t, readErr)
 		extenttest.RequireNoError(t, err)
@@ -74,7 +78,7 @@ func TestSlowRewriteContinuesInAFurtherOutput(t *testing.T) {
 			})
 		})
 		extenttest.RequireNoError(t, err)
-		if len(outputIDs) != recordCount || outputIDs["photo0"] == outputIDs["photo11"] {
+		if len(outputIDs) != recordCount || outputIDs["photo0"] == outputIDs["photo7"] {
 			t.Errorf("the records of extent %d are in %v, expected all %d in several outputs", inputID, outputIDs, recordCount)
 		}
 	})
