@@ -54,7 +54,7 @@ func newAdminCommand() *cobra.Command {
 		newSafeToStopCommand(flags), newSafeToRemoveCommand(flags), newMaintenanceCommand(flags), newDrainCommand(flags),
 		newActivateCommand(flags), newRemoveCommand(flags), newSiteLostCommand(flags), newGrowthCommand(flags), newAttestCommand(flags),
 		newRecoverCommand(flags), newUndeleteCommand(flags), newMasterKeyCommand(flags), newTimeCommand(flags),
-		newDestinationsCommand(flags), newJobsCommand(flags),
+		newDestinationsCommand(flags), newJobsCommand(flags), newReplicationCommand(flags),
 		newLocateCommand(flags), newVerifyCommand(flags), newDamagedCommand(flags), newAuditCommand(flags), newEraseCommand(flags),
 	)
 	command.Long = `Inspect and operate a cluster.

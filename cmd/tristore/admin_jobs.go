@@ -31,6 +31,20 @@ func newJobsCommand(flags *adminFlags) *cobra.Command {
 	}.attach(flags, &cobra.Command{Use: "jobs", Short: "Show the lag and the failures of feeds, notifications, replication and inventories"})
 }
 
+func newReplicationCommand(flags *adminFlags) *cobra.Command {
+	verify := adminAction[adminapi.Empty]{
+		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.Empty, error) {
+			return adminapi.VerifyReplication.Call(ctx, client, adminapi.BucketRequest{Bucket: arguments[0]})
+		},
+		print: func(output io.Writer, _ adminapi.Empty) {
+			fmt.Fprintln(output, "The verification has started. 'tristore admin jobs' shows its progress and its result.")
+		},
+	}.attach(flags, &cobra.Command{
+		Use: "verify BUCKET", Short: "Compare a bucket with its target, and copy what is missing or damaged; it deletes no version", Args: cobra.ExactArgs(1),
+	})
+	return newCommandGroup("replication", "Manage the replication of buckets to S3 endpoints", verify)
+}
+
 func printJobs(output io.Writer, jobs []adminapi.Job) {
 	rows := newTable(output, "BUCKET", "JOB", "STATE", "LAG", "FAILED KEYS", "COUNTS")
 	for _, job := range jobs {

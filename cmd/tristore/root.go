@@ -18,7 +18,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newDevCommand(), newInitCommand(), newServerCommand())
-	root.AddCommand(newAdminCommand(), newPlanCommand(), newFeedCommand())
+	root.AddCommand(newAdminCommand(), newPlanCommand(), newRestoreCommand(), newFeedCommand())
 
 	root.AddCommand(newBenchCommand(), newCheckCommand())
 	root.AddCommand(newVersionCommand())

@@ -133,6 +133,7 @@ func (s *Service) Handler() http.Handler {
 	addRoute(routes, adminapi.ListDestinations, requestTimeout, s.listDestinations)
 	addRoute(routes, adminapi.AddDestination, requestTimeout, s.addDestination)
 	addRoute(routes, adminapi.RemoveDestination, requestTimeout, s.removeDestination)
+	addRoute(routes, adminapi.VerifyReplication, requestTimeout, s.verifyReplication)
 	addRoute(routes, adminapi.ListKeys, requestTimeout, s.listKeys)
 	addRoute(routes, adminapi.CreateKey, requestTimeout, s.createKey)
 	addRoute(routes, adminapi.RotateKey, requestTimeout, s.rotateKey)

@@ -90,7 +90,9 @@ func NewService(config Config) *Service {
 func (s *Service) Close() { s.workers.Close() }
 
 // IsRequired reports whether the configuration of bucket depends on its feed.
-func IsRequired(bucket *clusterpb.Bucket) bool { return len(bucket.NotificationRules) > 0 }
+func IsRequired(bucket *clusterpb.Bucket) bool {
+	return len(bucket.NotificationRules) > 0 || bucket.Replication != nil
+}
 
 // isCurrent reports whether feed exists, and no recovery or fork has ended it.
 func isCurrent(feed *clusterpb.Feed, header *clusterpb.Header) bool {

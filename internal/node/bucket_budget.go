@@ -70,5 +70,8 @@ func (b budgetedBuckets) checkAddedBytes(addedBytes int64) error {
 }
 
 func countDocumentBytes(bucket *clusterpb.Bucket) int64 {
-	return int64((&clusterpb.Bucket{CorsXml: bucket.CorsXml, LifecycleRules: bucket.LifecycleRules, Tags: bucket.Tags}).SizeVT())
+	return int64((&clusterpb.Bucket{
+		CorsXml: bucket.CorsXml, LifecycleRules: bucket.LifecycleRules, Tags: bucket.Tags,
+		Replication: bucket.Replication, Inventories: bucket.Inventories,
+	}).SizeVT())
 }

@@ -187,9 +187,10 @@ func (n *Node) startGateway() error {
 	n.Destinations = &destination.Registry{Source: n.Control, Keys: keys}
 	n.startConfigurationRetries()
 	n.startFeeds()
-	n.startJobs(n.Feeds.ListJobs, n.newDeliverer().ListJobs)
+	replicator, inventories := n.newReplicator(buckets), n.newInventories(buckets)
+	n.startJobs(n.Feeds.ListJobs, n.newDeliverer().ListJobs, replicator.ListJobs, inventories.ListJobs)
 	options := s3.Options{
-		Feeds: n.Feeds, IsStopping: n.isStopping.Load,
+		Feeds: n.Feeds, IsStopping: n.isStopping.Load, Replicator: replicator, Inventories: inventories,
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,

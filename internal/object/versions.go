@@ -67,6 +67,9 @@ func (e *ListEntry) FormatVersionMarker() string {
 	return e.VersionID + markerSeparator + strconv.FormatUint(e.versionNumber, 10)
 }
 
+// GetVersionNumber returns a number that rises with each new version of the entry's key. It is zero in an unversioned bucket.
+func (e *ListEntry) GetVersionNumber() uint64 { return e.versionNumber }
+
 // ListVersions returns one page of versions and delete markers.
 func (s *Store) ListVersions(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage

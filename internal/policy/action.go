@@ -95,6 +95,10 @@ var (
 	GetBucketNotification            = defineAction("GetBucketNotification", 0, rightAny)
 	PutBucketNotification            = defineAction("PutBucketNotification", flagOwnerOnly, 0)
 	ListenBucketNotification         = defineAction("ListenBucketNotification", flagListing, rightRead)
+	GetReplicationConfiguration      = defineAction("GetReplicationConfiguration", 0, rightAny)
+	PutReplicationConfiguration      = defineAction("PutReplicationConfiguration", flagOwnerOnly, 0)
+	GetInventoryConfiguration        = defineAction("GetInventoryConfiguration", 0, rightAny)
+	PutInventoryConfiguration        = defineAction("PutInventoryConfiguration", flagOwnerOnly, 0)
 	GetBucketACL                     = defineAction("GetBucketAcl", 0, rightAny)
 	PutBucketACL                     = defineAction("PutBucketAcl", flagOwnerOnly, rightWrite)
 

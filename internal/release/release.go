@@ -54,6 +54,12 @@ const SystemBucket = Release050
 // Destinations adds the access key rows that describe a destination.
 const Destinations = Release050
 
+// BucketReplication adds the replication configuration of buckets.
+const BucketReplication = Release050
+
+// Inventories adds the inventory configurations of buckets.
+const Inventories = Release050
+
 // ReadCancellation adds the method drive.CancelRead.
 const ReadCancellation = Release050
 

@@ -11,7 +11,9 @@ import (
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
+	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replicator"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/session"
 )
@@ -131,6 +133,8 @@ var errorTranslations = [...]struct {
 	{feed.ErrInvalidCursor, errInvalidArgument},
 	{feed.ErrUnsupported, errNotImplemented},
 	{cluster.ErrObjectLockConflict, errInvalidBucketState},
+	{replicator.ErrInvalidTarget, errInvalidRequest},
+	{inventory.ErrInvalidConfiguration, errInvalidRequest},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},
 	{session.ErrExpired, errExpiredToken},

@@ -17,7 +17,9 @@ import (
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
+	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replicator"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/session"
 	"github.com/tristore/tristore/internal/trace"
@@ -29,6 +31,8 @@ type handler struct {
 	keys              *keyring.Cache
 	source            cluster.Source
 	buckets           cluster.BucketTable
+	replicator        *replicator.Service
+	inventories       *inventory.Service
 	feeds             *feed.Service
 	isStopping        func() bool
 	region            string
@@ -78,6 +82,7 @@ func newHandler(options Options) *handler {
 		h.logger.Warn("fetch the keys of an identity provider", "oidc_issuer", providerURL, "error", err)
 	}
 	h.feeds, h.isStopping = options.Feeds, options.IsStopping
+	h.replicator, h.inventories = options.Replicator, options.Inventories
 	if h.now == nil {
 		h.now = time.Now
 	}

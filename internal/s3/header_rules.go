@@ -35,6 +35,7 @@ var (
 	bodyWrites  = []string{
 		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
 		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
+		"PutBucketReplication", "PutBucketInventoryConfiguration",
 		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold", "PutBucketEncryption",
 		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls", "PutBucketAcl", "PutObjectAcl",
 	}

@@ -127,6 +127,7 @@ func findSubresource(method string, query sigv4.Query) string {
 		rule, hasRule := parameterRules[name]
 		switch {
 		case name == "x-id" || rule.errEmpty != nil || sigv4.IsHoistedHeader(name):
+		case name == "id" && query.Has("inventory"):
 		case !isRead || slices.Contains(readSubresources, name):
 			names = append(names, name)
 		case slices.Contains(feedParameters, name) && (query.Has("events") || query.Has("feed")):
@@ -139,7 +140,7 @@ func findSubresource(method string, query sigv4.Query) string {
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "encryption", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "policyStatus", "publicAccessBlock", "ownershipControls", "object-lock", "retention", "legal-hold", "notification", "feed", "events"}
+var readSubresources = []string{"attributes", "cors", "encryption", "inventory", "replication", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy", "policyStatus", "publicAccessBlock", "ownershipControls", "object-lock", "retention", "legal-hold", "notification", "feed", "events"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -193,6 +194,21 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetAddress, policy.PutLifecycleConfiguration}
 	case routeKey{http.MethodDelete, "lifecycle"}:
 		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetAddress, policy.PutLifecycleConfiguration}
+	case routeKey{http.MethodGet, "replication"}:
+		return operation{"GetBucketReplication", (*request).getBucketReplication, targetAddress, policy.GetReplicationConfiguration}
+	case routeKey{http.MethodPut, "replication"}:
+		return operation{"PutBucketReplication", (*request).putBucketReplication, targetAddress, policy.PutReplicationConfiguration}
+	case routeKey{http.MethodDelete, "replication"}:
+		return operation{"DeleteBucketReplication", (*request).deleteBucketReplication, targetAddress, policy.PutReplicationConfiguration}
+	case routeKey{http.MethodGet, "inventory"}:
+		if r.query.Has("id") {
+			return operation{"GetBucketInventoryConfiguration", (*request).getBucketInventory, targetAddress, policy.GetInventoryConfiguration}
+		}
+		return operation{"ListBucketInventoryConfigurations", (*request).listBucketInventories, targetAddress, policy.GetInventoryConfiguration}
+	case routeKey{http.MethodPut, "inventory"}:
+		return operation{"PutBucketInventoryConfiguration", (*request).putBucketInventory, targetAddress, policy.PutInventoryConfiguration}
+	case routeKey{http.MethodDelete, "inventory"}:
+		return operation{"DeleteBucketInventoryConfiguration", (*request).deleteBucketInventory, targetAddress, policy.PutInventoryConfiguration}
 	case routeKey{http.MethodGet, "object-lock"}:
 		return operation{"GetObjectLockConfiguration", (*request).getObjectLockConfiguration, targetAddress, policy.GetBucketObjectLockConfiguration}
 	case routeKey{http.MethodPut, "object-lock"}:

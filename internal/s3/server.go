@@ -26,7 +26,9 @@ import (
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
+	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replicator"
 	"github.com/tristore/tristore/internal/trace"
 )
 
@@ -39,6 +41,9 @@ type Options struct {
 	Feeds   *feed.Service
 	// IsStopping is required with Feeds. It ends the requests that wait for events.
 	IsStopping func() bool
+	// These two store the configurations of their jobs.
+	Replicator  *replicator.Service
+	Inventories *inventory.Service
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
 	CheckAuthority func() error
 	// ConfirmArchive returns nil once a metadata recovery would keep every committed change of control. Policy changes require it.

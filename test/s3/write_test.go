@@ -185,7 +185,7 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 		c.send("DELETE", "key", "uploadId=", nil).expectError(404, "NoSuchUpload")
 		c.send("DELETE", "key", "versionId=3", nil).expectError(400, "InvalidArgument")
 		c.send("GET", "key", "torrent", nil).expectError(501, "NotImplemented")
-		c.send("DELETE", "", "replication", nil).expectError(501, "NotImplemented")
+		c.send("DELETE", "", "website", nil).expectError(501, "NotImplemented")
 		c.expectContent("key", "content")
 	})
 }

@@ -1,6 +1,17 @@
 package adminapi
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
+
+// VerifyReplication starts a verification of a bucket's replication, in place of the present one.
+var VerifyReplication = Endpoint[BucketRequest, Empty]{http.MethodPost, "replication/verify", audited}
+
+// BucketRequest names a bucket.
+type BucketRequest struct {
+	Bucket string `json:"bucket"`
+}
 
 // Job is the state of background work for one bucket, such as its replication.
 type Job struct {

@@ -379,6 +379,52 @@ func (Bucket_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
+type Inventory_Format int32
+
+const (
+	Inventory_CSV     Inventory_Format = 0
+	Inventory_PARQUET Inventory_Format = 1
+)
+
+// Enum value maps for Inventory_Format.
+var (
+	Inventory_Format_name = map[int32]string{
+		0: "CSV",
+		1: "PARQUET",
+	}
+	Inventory_Format_value = map[string]int32{
+		"CSV":     0,
+		"PARQUET": 1,
+	}
+)
+
+func (x Inventory_Format) Enum() *Inventory_Format {
+	p := new(Inventory_Format)
+	*p = x
+	return p
+}
+
+func (x Inventory_Format) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inventory_Format) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
+}
+
+func (Inventory_Format) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
+}
+
+func (x Inventory_Format) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inventory_Format.Descriptor instead.
+func (Inventory_Format) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26, 0}
+}
+
 type Extent_State int32
 
 const (
@@ -412,11 +458,11 @@ func (x Extent_State) String() string {
 }
 
 func (Extent_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[8].Descriptor()
 }
 
 func (Extent_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[8]
 }
 
 func (x Extent_State) Number() protoreflect.EnumNumber {
@@ -425,7 +471,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type ErasureReport_Kind int32
@@ -473,11 +519,11 @@ func (x ErasureReport_Kind) String() string {
 }
 
 func (ErasureReport_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[8].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[9].Descriptor()
 }
 
 func (ErasureReport_Kind) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[8]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[9]
 }
 
 func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
@@ -486,7 +532,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -2534,7 +2580,10 @@ type Bucket struct {
 	ObjectLock        *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	Feed              *Feed                    `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"` // This field and the next need release.Feeds.
 	NotificationRules []*NotificationRule      `protobuf:"bytes,151,rep,name=notification_rules,json=notificationRules,proto3" json:"notification_rules,omitempty"`
-	Access            *BucketAccess            `protobuf:"bytes,170,opt,name=access,proto3" json:"access,omitempty"` // Needs release.Policies.
+	Replication       *Replication             `protobuf:"bytes,160,opt,name=replication,proto3" json:"replication,omitempty"`                                      // Needs release.BucketReplication.
+	Inventories       []*Inventory             `protobuf:"bytes,161,rep,name=inventories,proto3" json:"inventories,omitempty"`                                      // Sorted by name. Needs release.Inventories.
+	InventoryPrefixes []string                 `protobuf:"bytes,162,rep,name=inventory_prefixes,json=inventoryPrefixes,proto3" json:"inventory_prefixes,omitempty"` // Under which inventories have written files that must expire.
+	Access            *BucketAccess            `protobuf:"bytes,170,opt,name=access,proto3" json:"access,omitempty"`                                                // Needs release.Policies.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2684,6 +2733,27 @@ func (x *Bucket) GetFeed() *Feed {
 func (x *Bucket) GetNotificationRules() []*NotificationRule {
 	if x != nil {
 		return x.NotificationRules
+	}
+	return nil
+}
+
+func (x *Bucket) GetReplication() *Replication {
+	if x != nil {
+		return x.Replication
+	}
+	return nil
+}
+
+func (x *Bucket) GetInventories() []*Inventory {
+	if x != nil {
+		return x.Inventories
+	}
+	return nil
+}
+
+func (x *Bucket) GetInventoryPrefixes() []string {
+	if x != nil {
+		return x.InventoryPrefixes
 	}
 	return nil
 }
@@ -3004,6 +3074,316 @@ func (x *NotificationRule) GetStartCursor() string {
 	return ""
 }
 
+// Replication copies a bucket's versions to a bucket at an S3 destination.
+type Replication struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`   // Random for each configuration.
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // An ARN whose last component names the destination.
+	TargetBucket  string                 `protobuf:"bytes,3,opt,name=target_bucket,json=targetBucket,proto3" json:"target_bucket,omitempty"`
+	Rules         []*ReplicationRule     `protobuf:"bytes,4,rep,name=rules,proto3" json:"rules,omitempty"`
+	TaskCount     uint32                 `protobuf:"varint,5,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
+	ScanId        uint64                 `protobuf:"varint,6,opt,name=scan_id,json=scanId,proto3" json:"scan_id,omitempty"` // Raising it starts a scan.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replication) Reset() {
+	*x = Replication{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replication) ProtoMessage() {}
+
+func (x *Replication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replication.ProtoReflect.Descriptor instead.
+func (*Replication) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Replication) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Replication) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Replication) GetTargetBucket() string {
+	if x != nil {
+		return x.TargetBucket
+	}
+	return ""
+}
+
+func (x *Replication) GetRules() []*ReplicationRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Replication) GetTaskCount() uint32 {
+	if x != nil {
+		return x.TaskCount
+	}
+	return 0
+}
+
+func (x *Replication) GetScanId() uint64 {
+	if x != nil {
+		return x.ScanId
+	}
+	return 0
+}
+
+type ReplicationRule struct {
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Filter                    *LifecycleRule         `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"` // It has the rule's ID, its status and its conditions, and no action.
+	Priority                  *uint64                `protobuf:"varint,2,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	TargetBucket              string                 `protobuf:"bytes,3,opt,name=target_bucket,json=targetBucket,proto3" json:"target_bucket,omitempty"` // That of the Replication.
+	StorageClass              string                 `protobuf:"bytes,4,opt,name=storage_class,json=storageClass,proto3" json:"storage_class,omitempty"`
+	ReplicatesDeleteMarkers   *bool                  `protobuf:"varint,5,opt,name=replicates_delete_markers,json=replicatesDeleteMarkers,proto3,oneof" json:"replicates_delete_markers,omitempty"`
+	ReplicatesExistingObjects *bool                  `protobuf:"varint,6,opt,name=replicates_existing_objects,json=replicatesExistingObjects,proto3,oneof" json:"replicates_existing_objects,omitempty"` // Never false.
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *ReplicationRule) Reset() {
+	*x = ReplicationRule{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicationRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicationRule) ProtoMessage() {}
+
+func (x *ReplicationRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicationRule.ProtoReflect.Descriptor instead.
+func (*ReplicationRule) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReplicationRule) GetFilter() *LifecycleRule {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ReplicationRule) GetPriority() uint64 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *ReplicationRule) GetTargetBucket() string {
+	if x != nil {
+		return x.TargetBucket
+	}
+	return ""
+}
+
+func (x *ReplicationRule) GetStorageClass() string {
+	if x != nil {
+		return x.StorageClass
+	}
+	return ""
+}
+
+func (x *ReplicationRule) GetReplicatesDeleteMarkers() bool {
+	if x != nil && x.ReplicatesDeleteMarkers != nil {
+		return *x.ReplicatesDeleteMarkers
+	}
+	return false
+}
+
+func (x *ReplicationRule) GetReplicatesExistingObjects() bool {
+	if x != nil && x.ReplicatesExistingObjects != nil {
+		return *x.ReplicatesExistingObjects
+	}
+	return false
+}
+
+// Inventory lists a bucket's objects periodically, into files in a bucket of the same owner.
+type Inventory struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`   // Random for each configuration.
+	Name                string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // S3's Id.
+	Enabled             bool                   `protobuf:"varint,3,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	Prefix              *string                `protobuf:"bytes,4,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	TargetBucket        string                 `protobuf:"bytes,5,opt,name=target_bucket,json=targetBucket,proto3" json:"target_bucket,omitempty"`
+	TargetPrefix        string                 `protobuf:"bytes,6,opt,name=target_prefix,json=targetPrefix,proto3" json:"target_prefix,omitempty"`
+	AccountId           string                 `protobuf:"bytes,7,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"` // It is only returned.
+	Format              Inventory_Format       `protobuf:"varint,8,opt,name=format,proto3,enum=tristore.cluster.Inventory_Format" json:"format,omitempty"`
+	IncludesAllVersions bool                   `protobuf:"varint,9,opt,name=includes_all_versions,json=includesAllVersions,proto3" json:"includes_all_versions,omitempty"`
+	IsWeekly            bool                   `protobuf:"varint,10,opt,name=is_weekly,json=isWeekly,proto3" json:"is_weekly,omitempty"`
+	OptionalFields      []string               `protobuf:"bytes,11,rep,name=optional_fields,json=optionalFields,proto3" json:"optional_fields,omitempty"`
+	RequestsEncryption  bool                   `protobuf:"varint,12,opt,name=requests_encryption,json=requestsEncryption,proto3" json:"requests_encryption,omitempty"` // SSE-S3. It is only returned, because every object is encrypted.
+	TaskCount           uint32                 `protobuf:"varint,13,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Inventory) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Inventory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Inventory) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *Inventory) GetPrefix() string {
+	if x != nil && x.Prefix != nil {
+		return *x.Prefix
+	}
+	return ""
+}
+
+func (x *Inventory) GetTargetBucket() string {
+	if x != nil {
+		return x.TargetBucket
+	}
+	return ""
+}
+
+func (x *Inventory) GetTargetPrefix() string {
+	if x != nil {
+		return x.TargetPrefix
+	}
+	return ""
+}
+
+func (x *Inventory) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *Inventory) GetFormat() Inventory_Format {
+	if x != nil {
+		return x.Format
+	}
+	return Inventory_CSV
+}
+
+func (x *Inventory) GetIncludesAllVersions() bool {
+	if x != nil {
+		return x.IncludesAllVersions
+	}
+	return false
+}
+
+func (x *Inventory) GetIsWeekly() bool {
+	if x != nil {
+		return x.IsWeekly
+	}
+	return false
+}
+
+func (x *Inventory) GetOptionalFields() []string {
+	if x != nil {
+		return x.OptionalFields
+	}
+	return nil
+}
+
+func (x *Inventory) GetRequestsEncryption() bool {
+	if x != nil {
+		return x.RequestsEncryption
+	}
+	return false
+}
+
+func (x *Inventory) GetTaskCount() uint32 {
+	if x != nil {
+		return x.TaskCount
+	}
+	return 0
+}
+
 // ObjectLockConfiguration allows locks on a bucket's versions. With a default mode, it has either days or years.
 type ObjectLockConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3016,7 +3396,7 @@ type ObjectLockConfiguration struct {
 
 func (x *ObjectLockConfiguration) Reset() {
 	*x = ObjectLockConfiguration{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3408,7 @@ func (x *ObjectLockConfiguration) String() string {
 func (*ObjectLockConfiguration) ProtoMessage() {}
 
 func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3421,7 @@ func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
 func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
@@ -3075,7 +3455,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3467,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3480,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tag) GetKey() string {
@@ -3142,7 +3522,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3534,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3547,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -3307,7 +3687,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3699,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3712,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -3473,7 +3853,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3865,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3878,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Role) GetTrustedKeyIds() []string {
@@ -3533,7 +3913,7 @@ type RevokedSubject struct {
 
 func (x *RevokedSubject) Reset() {
 	*x = RevokedSubject{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3925,7 @@ func (x *RevokedSubject) String() string {
 func (*RevokedSubject) ProtoMessage() {}
 
 func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3938,7 @@ func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedSubject.ProtoReflect.Descriptor instead.
 func (*RevokedSubject) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokedSubject) GetSubjectHash() uint64 {
@@ -3591,7 +3971,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3983,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3996,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Destination) GetName() string {
@@ -3685,7 +4065,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +4077,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +4090,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Scope) GetBucket() string {
@@ -3821,7 +4201,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +4213,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4226,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -4070,7 +4450,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4462,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4475,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -4123,7 +4503,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4515,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4528,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -4176,7 +4556,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4568,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4581,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -4233,7 +4613,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4245,7 +4625,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +4638,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -4322,7 +4702,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4714,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4727,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -4485,7 +4865,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4877,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4890,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -4573,7 +4953,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4965,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4978,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -4634,7 +5014,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +5026,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +5039,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -4716,7 +5096,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +5108,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +5121,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -4770,7 +5150,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +5162,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +5175,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -5044,7 +5424,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\x8a\a\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xbc\b\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -5068,7 +5448,10 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
 	"objectLock\x12+\n" +
 	"\x04feed\x18\x96\x01 \x01(\v2\x16.tristore.cluster.FeedR\x04feed\x12R\n" +
-	"\x12notification_rules\x18\x97\x01 \x03(\v2\".tristore.cluster.NotificationRuleR\x11notificationRules\x127\n" +
+	"\x12notification_rules\x18\x97\x01 \x03(\v2\".tristore.cluster.NotificationRuleR\x11notificationRules\x12@\n" +
+	"\vreplication\x18\xa0\x01 \x01(\v2\x1d.tristore.cluster.ReplicationR\vreplication\x12>\n" +
+	"\vinventories\x18\xa1\x01 \x03(\v2\x1b.tristore.cluster.InventoryR\vinventories\x12.\n" +
+	"\x12inventory_prefixes\x18\xa2\x01 \x03(\tR\x11inventoryPrefixes\x127\n" +
 	"\x06access\x18\xaa\x01 \x01(\v2\x1e.tristore.cluster.BucketAccessR\x06access\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
@@ -5098,7 +5481,46 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06suffix\x18\x06 \x01(\tR\x06suffix\x12\x1f\n" +
 	"\vdelivery_id\x18\a \x01(\x06R\n" +
 	"deliveryId\x12!\n" +
-	"\fstart_cursor\x18\b \x01(\tR\vstartCursor\"\xa5\x01\n" +
+	"\fstart_cursor\x18\b \x01(\tR\vstartCursor\"\xc7\x01\n" +
+	"\vReplication\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
+	"\rtarget_bucket\x18\x03 \x01(\tR\ftargetBucket\x127\n" +
+	"\x05rules\x18\x04 \x03(\v2!.tristore.cluster.ReplicationRuleR\x05rules\x12\x1d\n" +
+	"\n" +
+	"task_count\x18\x05 \x01(\rR\ttaskCount\x12\x17\n" +
+	"\ascan_id\x18\x06 \x01(\x04R\x06scanId\"\x86\x03\n" +
+	"\x0fReplicationRule\x127\n" +
+	"\x06filter\x18\x01 \x01(\v2\x1f.tristore.cluster.LifecycleRuleR\x06filter\x12\x1f\n" +
+	"\bpriority\x18\x02 \x01(\x04H\x00R\bpriority\x88\x01\x01\x12#\n" +
+	"\rtarget_bucket\x18\x03 \x01(\tR\ftargetBucket\x12#\n" +
+	"\rstorage_class\x18\x04 \x01(\tR\fstorageClass\x12?\n" +
+	"\x19replicates_delete_markers\x18\x05 \x01(\bH\x01R\x17replicatesDeleteMarkers\x88\x01\x01\x12C\n" +
+	"\x1breplicates_existing_objects\x18\x06 \x01(\bH\x02R\x19replicatesExistingObjects\x88\x01\x01B\v\n" +
+	"\t_priorityB\x1c\n" +
+	"\x1a_replicates_delete_markersB\x1e\n" +
+	"\x1c_replicates_existing_objects\"\x80\x04\n" +
+	"\tInventory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aenabled\x18\x03 \x01(\bR\aenabled\x12\x1b\n" +
+	"\x06prefix\x18\x04 \x01(\tH\x00R\x06prefix\x88\x01\x01\x12#\n" +
+	"\rtarget_bucket\x18\x05 \x01(\tR\ftargetBucket\x12#\n" +
+	"\rtarget_prefix\x18\x06 \x01(\tR\ftargetPrefix\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\a \x01(\tR\taccountId\x12:\n" +
+	"\x06format\x18\b \x01(\x0e2\".tristore.cluster.Inventory.FormatR\x06format\x122\n" +
+	"\x15includes_all_versions\x18\t \x01(\bR\x13includesAllVersions\x12\x1b\n" +
+	"\tis_weekly\x18\n" +
+	" \x01(\bR\bisWeekly\x12'\n" +
+	"\x0foptional_fields\x18\v \x03(\tR\x0eoptionalFields\x12/\n" +
+	"\x13requests_encryption\x18\f \x01(\bR\x12requestsEncryption\x12\x1d\n" +
+	"\n" +
+	"task_count\x18\r \x01(\rR\ttaskCount\"\x1e\n" +
+	"\x06Format\x12\a\n" +
+	"\x03CSV\x10\x00\x12\v\n" +
+	"\aPARQUET\x10\x01B\t\n" +
+	"\a_prefix\"\xa5\x01\n" +
 	"\x17ObjectLockConfiguration\x12B\n" +
 	"\fdefault_mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\vdefaultMode\x12!\n" +
 	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
@@ -5325,8 +5747,8 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -5335,106 +5757,115 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Drive_State)(0),                // 4: tristore.cluster.Drive.State
 	(Group_State)(0),                // 5: tristore.cluster.Group.State
 	(Bucket_State)(0),               // 6: tristore.cluster.Bucket.State
-	(Extent_State)(0),               // 7: tristore.cluster.Extent.State
-	(ErasureReport_Kind)(0),         // 8: tristore.cluster.ErasureReport.Kind
-	(*MapUpdate)(nil),               // 9: tristore.cluster.MapUpdate
-	(*KeyRing)(nil),                 // 10: tristore.cluster.KeyRing
-	(*ClusterKey)(nil),              // 11: tristore.cluster.ClusterKey
-	(*MasterKey)(nil),               // 12: tristore.cluster.MasterKey
-	(*Header)(nil),                  // 13: tristore.cluster.Header
-	(*RecoveredSpan)(nil),           // 14: tristore.cluster.RecoveredSpan
-	(*DanglingEntries)(nil),         // 15: tristore.cluster.DanglingEntries
-	(*Site)(nil),                    // 16: tristore.cluster.Site
-	(*Settings)(nil),                // 17: tristore.cluster.Settings
-	(*Node)(nil),                    // 18: tristore.cluster.Node
-	(*Binary)(nil),                  // 19: tristore.cluster.Binary
-	(*Roles)(nil),                   // 20: tristore.cluster.Roles
-	(*Drive)(nil),                   // 21: tristore.cluster.Drive
-	(*DriveReport)(nil),             // 22: tristore.cluster.DriveReport
-	(*FormerSlot)(nil),              // 23: tristore.cluster.FormerSlot
-	(*Group)(nil),                   // 24: tristore.cluster.Group
-	(*FormerDrive)(nil),             // 25: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),                // 26: tristore.cluster.SlotMove
-	(*Cell)(nil),                    // 27: tristore.cluster.Cell
-	(*Bucket)(nil),                  // 28: tristore.cluster.Bucket
-	(*BucketAccess)(nil),            // 29: tristore.cluster.BucketAccess
-	(*PublicAccessBlock)(nil),       // 30: tristore.cluster.PublicAccessBlock
-	(*Feed)(nil),                    // 31: tristore.cluster.Feed
-	(*NotificationRule)(nil),        // 32: tristore.cluster.NotificationRule
-	(*ObjectLockConfiguration)(nil), // 33: tristore.cluster.ObjectLockConfiguration
-	(*Tag)(nil),                     // 34: tristore.cluster.Tag
-	(*LifecycleRule)(nil),           // 35: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),               // 36: tristore.cluster.AccessKey
-	(*Role)(nil),                    // 37: tristore.cluster.Role
-	(*RevokedSubject)(nil),          // 38: tristore.cluster.RevokedSubject
-	(*Destination)(nil),             // 39: tristore.cluster.Destination
-	(*Scope)(nil),                   // 40: tristore.cluster.Scope
-	(*Extent)(nil),                  // 41: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 42: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 43: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 44: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 45: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 46: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 47: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 48: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 49: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 50: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 51: tristore.cluster.ClockStep
+	(Inventory_Format)(0),           // 7: tristore.cluster.Inventory.Format
+	(Extent_State)(0),               // 8: tristore.cluster.Extent.State
+	(ErasureReport_Kind)(0),         // 9: tristore.cluster.ErasureReport.Kind
+	(*MapUpdate)(nil),               // 10: tristore.cluster.MapUpdate
+	(*KeyRing)(nil),                 // 11: tristore.cluster.KeyRing
+	(*ClusterKey)(nil),              // 12: tristore.cluster.ClusterKey
+	(*MasterKey)(nil),               // 13: tristore.cluster.MasterKey
+	(*Header)(nil),                  // 14: tristore.cluster.Header
+	(*RecoveredSpan)(nil),           // 15: tristore.cluster.RecoveredSpan
+	(*DanglingEntries)(nil),         // 16: tristore.cluster.DanglingEntries
+	(*Site)(nil),                    // 17: tristore.cluster.Site
+	(*Settings)(nil),                // 18: tristore.cluster.Settings
+	(*Node)(nil),                    // 19: tristore.cluster.Node
+	(*Binary)(nil),                  // 20: tristore.cluster.Binary
+	(*Roles)(nil),                   // 21: tristore.cluster.Roles
+	(*Drive)(nil),                   // 22: tristore.cluster.Drive
+	(*DriveReport)(nil),             // 23: tristore.cluster.DriveReport
+	(*FormerSlot)(nil),              // 24: tristore.cluster.FormerSlot
+	(*Group)(nil),                   // 25: tristore.cluster.Group
+	(*FormerDrive)(nil),             // 26: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),                // 27: tristore.cluster.SlotMove
+	(*Cell)(nil),                    // 28: tristore.cluster.Cell
+	(*Bucket)(nil),                  // 29: tristore.cluster.Bucket
+	(*BucketAccess)(nil),            // 30: tristore.cluster.BucketAccess
+	(*PublicAccessBlock)(nil),       // 31: tristore.cluster.PublicAccessBlock
+	(*Feed)(nil),                    // 32: tristore.cluster.Feed
+	(*NotificationRule)(nil),        // 33: tristore.cluster.NotificationRule
+	(*Replication)(nil),             // 34: tristore.cluster.Replication
+	(*ReplicationRule)(nil),         // 35: tristore.cluster.ReplicationRule
+	(*Inventory)(nil),               // 36: tristore.cluster.Inventory
+	(*ObjectLockConfiguration)(nil), // 37: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 38: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 39: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 40: tristore.cluster.AccessKey
+	(*Role)(nil),                    // 41: tristore.cluster.Role
+	(*RevokedSubject)(nil),          // 42: tristore.cluster.RevokedSubject
+	(*Destination)(nil),             // 43: tristore.cluster.Destination
+	(*Scope)(nil),                   // 44: tristore.cluster.Scope
+	(*Extent)(nil),                  // 45: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 46: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 47: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 48: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 49: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 50: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 51: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 52: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 53: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 54: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 55: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	13, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	18, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	21, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	24, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	27, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	28, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	36, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	10, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
-	12, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
-	11, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
-	16, // 10: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	17, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	15, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	14, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	50, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
-	20, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	14, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	19, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	22, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	25, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	28, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	29, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	40, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	11, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
+	13, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
+	12, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
+	17, // 10: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	18, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	16, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	15, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
+	54, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	21, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	19, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	20, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
 	4,  // 18: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	23, // 19: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
+	24, // 19: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
 	5,  // 20: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	26, // 21: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	25, // 22: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	27, // 21: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	26, // 22: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
 	6,  // 23: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
 	1,  // 24: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	35, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	34, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	33, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	31, // 28: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
-	32, // 29: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
-	29, // 30: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
-	30, // 31: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
-	0,  // 32: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
-	34, // 33: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	40, // 34: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	39, // 35: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
-	37, // 36: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
-	38, // 37: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
-	7,  // 38: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 39: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	44, // 40: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	43, // 41: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	42, // 42: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	46, // 43: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	7,  // 44: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 45: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	8,  // 46: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	51, // 47: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	39, // 25: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	38, // 26: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	37, // 27: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	32, // 28: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
+	33, // 29: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
+	34, // 30: tristore.cluster.Bucket.replication:type_name -> tristore.cluster.Replication
+	36, // 31: tristore.cluster.Bucket.inventories:type_name -> tristore.cluster.Inventory
+	30, // 32: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
+	31, // 33: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
+	35, // 34: tristore.cluster.Replication.rules:type_name -> tristore.cluster.ReplicationRule
+	39, // 35: tristore.cluster.ReplicationRule.filter:type_name -> tristore.cluster.LifecycleRule
+	7,  // 36: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
+	0,  // 37: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	38, // 38: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	44, // 39: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	43, // 40: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	41, // 41: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
+	42, // 42: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
+	8,  // 43: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 44: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	48, // 45: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	47, // 46: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	46, // 47: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	50, // 48: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	8,  // 49: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 50: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	9,  // 51: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	55, // 52: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -5442,14 +5873,16 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_cluster_clusterpb_cluster_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   43,
+			NumEnums:      10,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -163,6 +163,7 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 		bucket.LifecycleRules = nil
 		bucket.Tags = nil
 		bucket.Access = nil
+		bucket.Replication, bucket.Inventories, bucket.InventoryPrefixes = nil, nil, nil
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 }

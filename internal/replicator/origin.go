@@ -1,0 +1,58 @@
+package replicator
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// originHeader has the origin of a copy. If the source version had that header, its value follows after a comma.
+const originHeader = "X-Amz-Meta-Tristore-Origin"
+
+const originFormat = "%x %d %d %s %d %s"
+
+// versionIdentity tells the versions of a key apart, also the null versions that have replaced each other.
+type versionIdentity struct {
+	bucketID   uint64
+	versionID  string
+	modifiedMs int64
+	etag       string
+}
+
+// origin is the source version of a copy.
+type origin struct {
+	versionIdentity
+	// incarnation is that of the source cluster when it wrote the copy, because a metadata recovery reuses version numbers.
+	incarnation uint64
+	// number orders the versions of a key. It is zero in an unversioned bucket.
+	number uint64
+}
+
+func (o origin) String() string {
+	return fmt.Sprintf(originFormat, o.bucketID, o.incarnation, o.number, o.versionID, o.modifiedMs, o.etag)
+}
+
+// parseOrigin returns the first origin of a header's value, or nil, and the remainder of that value.
+func parseOrigin(value string) (_ *origin, remainder string) {
+	first, remainder, _ := strings.Cut(value, ",")
+	var o origin
+	if _, err := fmt.Sscanf(first, originFormat, &o.bucketID, &o.incarnation, &o.number, &o.versionID, &o.modifiedMs, &o.etag); err != nil {
+		return nil, value
+	}
+	return &o, remainder
+}
+
+// hasOriginIn reports whether a header's value names a version of the bucket.
+func hasOriginIn(value string, bucketID uint64) bool {
+	for parsed, remainder := parseOrigin(value); parsed != nil; parsed, remainder = parseOrigin(remainder) {
+		if parsed.bucketID == bucketID {
+			return true
+		}
+	}
+	return false
+}
+
+// compareOrigins orders the versions of a key, oldest first. Those that compare equal were copied in their order.
+func compareOrigins(a, b *origin) int {
+	return cmp.Or(cmp.Compare(a.bucketID, b.bucketID), cmp.Compare(a.incarnation, b.incarnation), cmp.Compare(a.number, b.number))
+}
