@@ -8,7 +8,7 @@ linters:
       rules:
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,systembucket,jobs,destination,replicator,inventory,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
