@@ -10,7 +10,7 @@ import (
 )
 
 func makeRetention(untilMs int64) *indexpb.ObjectLock {
-	return &indexpb.ObjectLock{Mode: clusterpb.RetentionMode_RETENTION_GOVERNANCE, RetainUntil: &indexpb.ClockReading{TimeMs: untilMs, ElapsedMs: untilMs}}
+	return &indexpb.ObjectLock{Mode: clusterpb.RetentionMode_RETENTION_GOVERNANCE, RetainUntil: &indexpb.ClockReading{TimeMs: untilMs, MeasuredMs: untilMs}}
 }
 
 func (f *fixture) enableObjectLock() *clusterpb.Bucket {

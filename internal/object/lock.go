@@ -52,11 +52,11 @@ func (s *Store) mutateLockedVersion(ctx context.Context, conditions Conditions, 
 	}
 	controlContext, cancel := context.WithTimeout(ctx, timeConfirmationTimeout)
 	defer cancel()
-	now, err := s.config.ReadConfirmedTime(controlContext)
+	timeMs, measuredMs, err := s.config.ReadConfirmedTime(controlContext)
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrRetentionUndecided, err.Error())
 	}
-	lockConditions.ReachedTime = indexpb.NewClockReading(now, s.config.Source.Map().Header.ClockHistory)
+	lockConditions.ReachedTime = &indexpb.ClockReading{TimeMs: timeMs, MeasuredMs: measuredMs}
 	lockConditions.BypassesGovernance = conditions.BypassesGovernance
 	return mutate(lockConditions)
 }

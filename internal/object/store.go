@@ -65,8 +65,8 @@ type Config struct {
 	BufferBytes int64
 	// WaitForTime returns the cluster time, and blocks while that is unknown.
 	WaitForTime func(context.Context) (time.Time, error)
-	// ReadConfirmedTime returns a cluster time that a second clock has reached too.
-	ReadConfirmedTime func(context.Context) (time.Time, error)
+	// ReadConfirmedTime returns a cluster time that a second clock has reached too, and the measured time at that instant.
+	ReadConfirmedTime func(context.Context) (timeMs, measuredMs int64, err error)
 	Hook              fault.Hook
 	Registerer        prometheus.Registerer // May be nil.
 }

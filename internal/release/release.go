@@ -119,6 +119,8 @@ const RewriteLeases = Release050
 
 // OverdueWork adds the overdue work in control's status.
 const OverdueWork = Release050
+// MeasuredTime adds the time by which retentions end to the clock history and to the time record.
+const MeasuredTime = Release050
 
 // SkippedShards adds the acknowledged prefixes of the slots that a writer has skipped.
 const SkippedShards = Release050

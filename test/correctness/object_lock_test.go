@@ -22,7 +22,6 @@ import (
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 const legalHoldHeader = "X-Amz-Object-Lock-Legal-Hold"
@@ -120,21 +119,80 @@ func TestNoStepOfTheClusterTimeEndsARetention(t *testing.T) {
 	})
 }
 
+// putRetainedVersion returns the path of a version whose compliance retention ends at until.
+func (f *fixture) putRetainedVersion(until time.Time) string {
+	f.t.Helper()
+	return f.putVersion("key", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339Nano))
+}
+
+// requireRetentionEnd checks that the version is locked until just before until, and deletes it maxDelay after until.
+func (f *fixture) requireRetentionEnd(versionPath string, until time.Time, maxDelay time.Duration) {
+	f.t.Helper()
+	if time.Until(until) < time.Second {
+		f.t.Fatalf("the retention ends in %v, expected at least 1s", time.Until(until))
+	}
+	f.requireDeletionResult(f.Node(0).Store, versionPath, object.ErrLocked)
+	time.Sleep(time.Until(until) - 300*time.Millisecond)
+	f.requireDeletionResult(f.Node(0).Store, versionPath, object.ErrLocked)
+	time.Sleep(time.Until(until) + maxDelay)
+	f.requireDeletionResult(f.Node(0).Store, versionPath, nil)
+}
+
 func TestShortStepOfTheClusterTimeEndsNoRetention(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: "returned <nil>, expected"})
 	synctest.Test(t, func(t *testing.T) {
 		const retentionPeriod = 80 * time.Second
 		f, restartNodes := newFixtureWithRestarts(t)
 		f.enableObjectLock(1)
 		until := time.Now().Add(retentionPeriod)
-		versionPath := f.putVersion("key", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339Nano))
+		versionPath := f.putRetainedVersion(until)
+		restartTime := time.Now()
 		restartNodes(retentionPeriod + 10*time.Second)
+		restartDuration := time.Since(restartTime)
 		time.Sleep(3 * time.Second)
-		if !time.Now().Before(until) {
-			t.Fatalf("the restart took longer than the retention period of %v", retentionPeriod)
+		f.requireRetentionEnd(versionPath, until, restartDuration+3*time.Second)
+	})
+}
+
+func TestRepeatedRestartsWithSmallStepsEndNoRetention(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const restartCount, step = 4, 5 * time.Second
+		f, restartNodes := newFixtureWithRestarts(t)
+		f.enableObjectLock(1)
+		until := time.Now().Add(time.Minute)
+		versionPath := f.putRetainedVersion(until)
+		startTime := time.Now()
+		for restartIndex := range restartCount {
+			restartNodes(time.Duration(restartIndex+1) * step)
 		}
-		f.requireDeletionResult(f.Node(0).Store, versionPath, object.ErrLocked)
+		f.requireRetentionEnd(versionPath, until, time.Since(startTime)+3*time.Second)
+	})
+}
+
+// The cluster time follows each step of the running wall clocks, and each new leader of control starts from that time.
+func TestSmallStepsAndFailoversNeitherEndNorExtendARetention(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount, step = 3, 40 * time.Second
+		f, _ := newFixtureWithRestarts(t)
+		f.enableObjectLock(1)
+		until := time.Now().Add(time.Minute)
+		versionPath := f.putRetainedVersion(until)
+		for stepIndex := range stepCount {
+			offset := time.Duration(stepIndex+1) * step
+			for _, nodeIndex := range f.ListNodes() {
+				requireNoError(t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: offset.Milliseconds()}))
+			}
+			time.Sleep(4 * time.Second)
+			f.requireClusterTime(offset, time.Second)
+			leaderIndex, _ := f.findLeader(node.ControlStoreDirectory)
+			f.Crash(leaderIndex)
+			time.Sleep(5 * time.Second)
+			f.Start(leaderIndex)
+			f.WaitUntilReady()
+		}
+		f.requireRetentionEnd(versionPath, until, 300*time.Millisecond)
 	})
 }
 
@@ -163,12 +221,12 @@ func TestJumpOfAGatewaysMonotonicClockEndsNoRetention(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
 		f.enableObjectLock(1)
 		until := time.Now().Add(10 * time.Second)
-		versionPath := f.putVersion("key", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339Nano))
+		versionPath := f.putRetainedVersion(until)
 		gateway := f.Node(0)
 		config := object.Config{
 			Source: gateway.Control, Extents: gateway.Control, Index: gateway.Index,
 			WaitForTime:       func(context.Context) (time.Time, error) { return time.Now().Add(largeClockOffset), nil },
-			ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Time{}, errors.New("control is unreachable") },
+			ReadConfirmedTime: func(context.Context) (int64, int64, error) { return 0, 0, errors.New("control is unreachable") },
 		}
 		f.requireDeletionResult(object.NewStore(config), versionPath, object.ErrRetentionUndecided)
 		config.ReadConfirmedTime = gateway.Control.ReadConfirmedTime

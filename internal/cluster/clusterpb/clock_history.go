@@ -47,15 +47,10 @@ func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
 	return time.UnixMilli(h.computeElapsedMs(now) + offsetMs)
 }
 
-// BoundOffsetMs returns at most the difference between timeMs, a recent cluster time, and the elapsed time.
-// Unlike GetOffsetMs, it is also valid if h has a step forward that timeMs precedes, or lacks a step back.
+// BoundOffsetMs returns at most the difference between timeMs, a recent cluster time, and the measured time.
+// Unlike MeasuredOffsetMs, it is also valid if h has a step forward that timeMs precedes, or lacks a step back.
 func (h *ClockHistory) BoundOffsetMs(timeMs int64) int64 {
-	return min(h.GetOffsetMs(), timeMs-h.GetElapsedMs())
-}
-
-// GetRecordedTime returns the cluster time at which control stored h.
-func (h *ClockHistory) GetRecordedTime() time.Time {
-	return time.UnixMilli(h.GetElapsedMs() + h.GetOffsetMs())
+	return min(h.GetMeasuredOffsetMs(), timeMs-h.GetMeasuredMs())
 }
 
 // computeElapsedMs returns the elapsed time at now. A step that h lacks can make now too high.

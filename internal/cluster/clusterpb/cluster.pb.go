@@ -5087,11 +5087,15 @@ func (x *ErasureReport) GetMapVersion() uint64 {
 // ClockHistory relates the cluster time to the elapsed time, which advances with the boot clocks of two sites while
 // control has a leader. The two are equal before the first step.
 type ClockHistory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // When the history was last updated.
-	Steps         []*ClockStep           `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`                           // Oldest first.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedMs int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // When the history was last updated.
+	Steps     []*ClockStep           `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`                           // Oldest first.
+	// The measured time advances only with boot clocks, and so omits even the steps that the elapsed time tolerates.
+	// It begins at the cluster time, and needs release.MeasuredTime.
+	MeasuredMs       int64 `protobuf:"varint,140,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"`                       // A value that it has reached.
+	MeasuredOffsetMs int64 `protobuf:"zigzag64,141,opt,name=measured_offset_ms,json=measuredOffsetMs,proto3" json:"measured_offset_ms,omitempty"` // The cluster time minus the measured time, at measured_ms.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClockHistory) Reset() {
@@ -5136,6 +5140,20 @@ func (x *ClockHistory) GetSteps() []*ClockStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *ClockHistory) GetMeasuredMs() int64 {
+	if x != nil {
+		return x.MeasuredMs
+	}
+	return 0
+}
+
+func (x *ClockHistory) GetMeasuredOffsetMs() int64 {
+	if x != nil {
+		return x.MeasuredOffsetMs
+	}
+	return 0
 }
 
 // ClockStep is a reset of the cluster time, or a change by more than a minute that no boot clocks have measured.
@@ -5705,11 +5723,14 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vINDEX_STORE\x10\x04\x12\x14\n" +
 	"\x10SET_ASIDE_STORES\x10\x05\x12\n" +
 	"\n" +
-	"\x05FEEDS\x10\x96\x01\"`\n" +
+	"\x05FEEDS\x10\x96\x01\"\xb1\x01\n" +
 	"\fClockHistory\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x121\n" +
-	"\x05steps\x18\x02 \x03(\v2\x1b.tristore.cluster.ClockStepR\x05steps\"f\n" +
+	"\x05steps\x18\x02 \x03(\v2\x1b.tristore.cluster.ClockStepR\x05steps\x12 \n" +
+	"\vmeasured_ms\x18\x8c\x01 \x01(\x03R\n" +
+	"measuredMs\x12-\n" +
+	"\x12measured_offset_ms\x18\x8d\x01 \x01(\x12R\x10measuredOffsetMs\"f\n" +
 	"\tClockStep\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12\x1b\n" +

@@ -1347,6 +1347,8 @@ func (m *ClockHistory) CloneVT() *ClockHistory {
 	}
 	r := new(ClockHistory)
 	r.ElapsedMs = m.ElapsedMs
+	r.MeasuredMs = m.MeasuredMs
+	r.MeasuredOffsetMs = m.MeasuredOffsetMs
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*ClockStep, len(rhs))
 		for k, v := range rhs {
@@ -3610,6 +3612,12 @@ func (this *ClockHistory) EqualVT(that *ClockHistory) bool {
 				return false
 			}
 		}
+	}
+	if this.MeasuredMs != that.MeasuredMs {
+		return false
+	}
+	if this.MeasuredOffsetMs != that.MeasuredOffsetMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7859,6 +7867,20 @@ func (m *ClockHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MeasuredOffsetMs)<<1)^uint64((m.MeasuredOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.MeasuredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Steps) > 0 {
 		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Steps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9635,6 +9657,12 @@ func (m *ClockHistory) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MeasuredMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredMs))
+	}
+	if m.MeasuredOffsetMs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.MeasuredOffsetMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20640,6 +20668,46 @@ func (m *ClockHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredMs", wireType)
+			}
+			m.MeasuredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MeasuredOffsetMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

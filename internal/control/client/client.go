@@ -84,6 +84,8 @@ type Client struct {
 	transport *rpc.Transport
 	clock     *control.Clock
 	siteTimes atomic.Pointer[siteTimes]
+	// measuredOriginNs is the leader's last measured time minus the boot clock at its arrival, or zero.
+	measuredOriginNs atomic.Int64
 	// needsMapSource is set from the timeout of a call to the leader, until a response shows that the map is current.
 	needsMapSource atomic.Bool
 	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.

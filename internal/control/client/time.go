@@ -44,14 +44,15 @@ func (c *Client) ResetTime(ctx context.Context, requesterKeyID string) (*control
 }
 
 // ReadConfirmedTime returns the earlier of this node's cluster time and the control leader's, which a jump of either
-// monotonic clock alone does not advance. It needs release.ObjectLock.
-func (c *Client) ReadConfirmedTime(ctx context.Context) (time.Time, error) {
+// monotonic clock alone does not advance, and the measured time at that instant. It needs release.ObjectLock.
+func (c *Client) ReadConfirmedTime(ctx context.Context) (timeMs, measuredMs int64, err error) {
 	record, err := callLeader(ctx, c, control.ReadTimeMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
 	if err != nil {
-		return time.Time{}, err
+		return 0, 0, err
 	}
 	now, err := c.WaitForTime(ctx)
-	return time.UnixMilli(min(now.UnixMilli(), record.TimeMs)), err
+	timeMs = min(now.UnixMilli(), record.TimeMs)
+	return timeMs, record.MeasuredMs - (record.TimeMs - timeMs), err
 }
 
 // siteTimes holds the clocks of sites that disagree.
@@ -74,6 +75,9 @@ func (c *Client) ListSiteTimes() (times []time.Time) {
 func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
 	request.WallTimeNs, request.BootClockNs = c.clock.ReadWallClock().UnixNano(), new(int64(c.config.BootClock()))
 	request.ClusterTimeNs, request.TimeEpoch = c.clock.ReadWithEpoch()
+	if originNs := c.measuredOriginNs.Load(); originNs != 0 {
+		request.MeasuredTimeNs = originNs + *request.BootClockNs
+	}
 	bootTimeNs := request.WallTimeNs - *request.BootClockNs
 	if request.ClusterTimeNs == 0 || control.AreClocksClose(request.WallTimeNs, request.ClusterTimeNs) {
 		c.bootTimeNs.Store(bootTimeNs)
@@ -83,6 +87,9 @@ func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
 
 // acceptTime applies the times that the leader read after sentAt.
 func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
+	if response.MeasuredTimeNs != 0 {
+		c.measuredOriginNs.Store(response.MeasuredTimeNs - int64(c.config.BootClock()))
+	}
 	switch roundTrip := time.Since(sentAt); {
 	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.
 	case response.ClusterTimeNs != 0:

@@ -518,7 +518,8 @@ func (x *Revocation) GetCreatedSinceMs() int64 {
 type TimeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	TimeEpoch     uint64                 `protobuf:"varint,2,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"` // As in cluster.Header.
+	TimeEpoch     uint64                 `protobuf:"varint,2,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`      // As in cluster.Header.
+	MeasuredMs    int64                  `protobuf:"varint,140,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"` // As in cluster.ClockHistory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *TimeRecord) GetTimeMs() int64 {
 func (x *TimeRecord) GetTimeEpoch() uint64 {
 	if x != nil {
 		return x.TimeEpoch
+	}
+	return 0
+}
+
+func (x *TimeRecord) GetMeasuredMs() int64 {
+	if x != nil {
+		return x.MeasuredMs
 	}
 	return 0
 }
@@ -1318,11 +1326,12 @@ type HeartbeatRequest struct {
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
 	WallClockStepNs  int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // As in MapRequest.
-	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`   // From an origin that is fixed for writer_id. Absent before release 0.4.0.
-	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`           // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
-	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`             // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
-	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                               // As in cluster.Node.
+	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"`   // As in MapRequest.
+	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`     // From an origin that is fixed for writer_id. Absent before release 0.4.0.
+	MeasuredTimeNs   int64            `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"` // The last one of a MapResponse plus the boot clock since then, or zero.
+	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`             // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
+	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`               // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
+	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
 	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
@@ -1508,6 +1517,13 @@ func (x *HeartbeatRequest) GetBootClockNs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetMeasuredTimeNs() int64 {
+	if x != nil {
+		return x.MeasuredTimeNs
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetSlowSites() []uint32 {
 	if x != nil {
 		return x.SlowSites
@@ -1628,6 +1644,7 @@ type MapResponse struct {
 	ClusterTimeNs    int64   `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
 	TimeEpoch        uint64  `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                      // Of cluster_time_ns.
 	SiteTimesNs      []int64 `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
+	MeasuredTimeNs   int64   `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"`   // In the answer to a heartbeat: the measured time of cluster.ClockHistory, or zero.
 	RollbackExcluded bool    `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1710,6 +1727,13 @@ func (x *MapResponse) GetSiteTimesNs() []int64 {
 		return x.SiteTimesNs
 	}
 	return nil
+}
+
+func (x *MapResponse) GetMeasuredTimeNs() int64 {
+	if x != nil {
+		return x.MeasuredTimeNs
+	}
+	return 0
 }
 
 func (x *MapResponse) GetRollbackExcluded() bool {
@@ -2532,12 +2556,14 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12(\n" +
-	"\x10created_since_ms\x18\x02 \x01(\x03R\x0ecreatedSinceMs\"D\n" +
+	"\x10created_since_ms\x18\x02 \x01(\x03R\x0ecreatedSinceMs\"f\n" +
 	"\n" +
 	"TimeRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"time_epoch\x18\x02 \x01(\x04R\ttimeEpoch\"[\n" +
+	"time_epoch\x18\x02 \x01(\x04R\ttimeEpoch\x12 \n" +
+	"\vmeasured_ms\x18\x8c\x01 \x01(\x03R\n" +
+	"measuredMs\"[\n" +
 	"\x10ResetTimeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -2608,7 +2634,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xf5\t\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xa0\n" +
+	"\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2636,7 +2663,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\x12+\n" +
 	"\x12wall_clock_step_ns\x18* \x01(\x12R\x0fwallClockStepNs\x12(\n" +
 	"\x10needs_map_source\x18H \x01(\bR\x0eneedsMapSource\x12'\n" +
-	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12\x1d\n" +
+	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12)\n" +
+	"\x10measured_time_ns\x18\x8c\x01 \x01(\x10R\x0emeasuredTimeNs\x12\x1d\n" +
 	"\n" +
 	"slow_sites\x18U \x03(\rR\tslowSites\x12!\n" +
 	"\fjob_failures\x18_ \x03(\tR\vjobFailures\x12 \n" +
@@ -2652,7 +2680,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12(\n" +
-	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\xbd\x02\n" +
+	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\xe8\x02\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2664,7 +2692,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\x12\x1d\n" +
 	"\n" +
 	"time_epoch\x18H \x01(\x04R\ttimeEpoch\x12\"\n" +
-	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12+\n" +
+	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12)\n" +
+	"\x10measured_time_ns\x18\x8c\x01 \x01(\x10R\x0emeasuredTimeNs\x12+\n" +
 	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xa2\x01\n" +
 	"\x0eRewriteRequest\x12\x1d\n" +
 	"\n" +

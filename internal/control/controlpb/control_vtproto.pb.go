@@ -167,6 +167,7 @@ func (m *TimeRecord) CloneVT() *TimeRecord {
 	r := new(TimeRecord)
 	r.TimeMs = m.TimeMs
 	r.TimeEpoch = m.TimeEpoch
+	r.MeasuredMs = m.MeasuredMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -455,6 +456,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.CertificateIssuedMs = m.CertificateIssuedMs
 	r.WallClockStepNs = m.WallClockStepNs
 	r.NeedsMapSource = m.NeedsMapSource
+	r.MeasuredTimeNs = m.MeasuredTimeNs
 	r.Partitioned = m.Partitioned
 	r.PartialProgress = m.PartialProgress.CloneVT()
 	r.HasRecoveryFence = m.HasRecoveryFence
@@ -533,6 +535,7 @@ func (m *MapResponse) CloneVT() *MapResponse {
 	r.RepairIdle = m.RepairIdle
 	r.ClusterTimeNs = m.ClusterTimeNs
 	r.TimeEpoch = m.TimeEpoch
+	r.MeasuredTimeNs = m.MeasuredTimeNs
 	r.RollbackExcluded = m.RollbackExcluded
 	if rhs := m.MapUpdate; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1155,6 +1158,9 @@ func (this *TimeRecord) EqualVT(that *TimeRecord) bool {
 	if this.TimeEpoch != that.TimeEpoch {
 		return false
 	}
+	if this.MeasuredMs != that.MeasuredMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1672,6 +1678,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			return false
 		}
 	}
+	if this.MeasuredTimeNs != that.MeasuredTimeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1741,6 +1750,9 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 		}
 	}
 	if this.TimeEpoch != that.TimeEpoch {
+		return false
+	}
+	if this.MeasuredTimeNs != that.MeasuredTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2536,6 +2548,13 @@ func (m *TimeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TimeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
 		i--
@@ -3263,6 +3282,14 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MeasuredTimeNs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.JobFailures) > 0 {
 		for iNdEx := len(m.JobFailures) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.JobFailures[iNdEx])
@@ -3604,6 +3631,14 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeasuredTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MeasuredTimeNs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.TimeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
@@ -4588,6 +4623,9 @@ func (m *TimeRecord) SizeVT() (n int) {
 	if m.TimeEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
 	}
+	if m.MeasuredMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4963,6 +5001,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MeasuredTimeNs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5017,6 +5058,9 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.TimeEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
+	}
+	if m.MeasuredTimeNs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6018,6 +6062,25 @@ func (m *TimeRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredMs", wireType)
+			}
+			m.MeasuredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8423,6 +8486,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JobFailures = append(m.JobFailures, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredTimeNs", wireType)
+			}
+			m.MeasuredTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MeasuredTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8784,6 +8857,16 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredTimeNs", wireType)
+			}
+			m.MeasuredTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MeasuredTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,9 +53,10 @@ type timeSource struct {
 	// It is a channel because it is held during a commit, and virtual time stands still while a goroutine waits for a mutex.
 	resetToken chan struct{}
 	// mutex guards the fields below.
-	mutex   sync.Mutex
-	samples map[uint32]clockSample
-	steps   *stepDetector
+	mutex    sync.Mutex
+	samples  map[uint32]clockSample
+	steps    *stepDetector
+	measured measuredClock
 	// siteTimesNs holds the vote of each site, if the last ones established no time.
 	siteTimesNs []int64
 	// firstVoteAt is when two sites first had a vote while the time was unknown.
@@ -80,7 +81,9 @@ type clockSample struct {
 	clusterTimeNs int64
 	// elapsedNs is the node's boot clock plus bootOriginNs, which made it equal to that of the stepDetector at the first sample.
 	elapsedNs, bootOriginNs int64
-	receivedAt              time.Time
+	// measuredNs is the measured time that the node has carried, or zero.
+	measuredNs int64
+	receivedAt time.Time
 }
 
 // extrapolateNs returns what the sampled wall clock shows now.
@@ -140,7 +143,9 @@ func (s *timeSource) discardTimeAfterPause() {
 		}
 		s.DiscardTime()
 		clear(s.samples)
+		measuredNs := max(s.readMeasuredNs()-int64(pause), 0)
 		s.steps = newStepDetector()
+		s.startMeasuredClock(measuredNs)
 		s.recordedAt, s.resumesAt, s.firstVoteAt = now, now.Add(queuedHeartbeatTimeout), time.Time{}
 	}
 	s.activeAt = now
@@ -166,7 +171,7 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 	}
 	sample.elapsedNs = heartbeat.GetBootClockNs() + sample.bootOriginNs
 	sample.wallTimeNs, sample.stepNs, sample.receivedAt = heartbeat.WallTimeNs, heartbeat.WallClockStepNs, time.Now()
-	sample.clusterTimeNs = heartbeat.ClusterTimeNs
+	sample.clusterTimeNs, sample.measuredNs = heartbeat.ClusterTimeNs, heartbeat.MeasuredTimeNs
 	if heartbeat.TimeEpoch != m.Header.TimeEpoch { // The sender has missed a reset, which has accepted the steps of the wall clocks.
 		sample.clusterTimeNs, sample.stepNs = 0, 0
 	}
@@ -188,7 +193,13 @@ func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterp
 	if nowNs, timeEpoch := s.ReadWithEpoch(); nowNs != 0 && timeEpoch < m.Header.TimeEpoch { // A reset has committed after its timeout.
 		s.followReset(m.Header)
 	}
-	return s.steps.planHistory(m, cmp.Or(s.followVote(m), s.ReadNs()), isHeaderChanging)
+	timeNs := cmp.Or(s.followVote(m), s.ReadNs())
+	s.resumeMeasuredTime(m)
+	history := s.steps.planHistory(m, timeNs, s.isMeasuredTimeDue(m, timeNs) || isHeaderChanging)
+	if history != m.Header.ClockHistory {
+		s.recordMeasuredTime(m, history, timeNs)
+	}
+	return history
 }
 
 // followVote returns the time that the sites vote for, within limitStepBack, or zero. It moves the cluster time there,
@@ -242,6 +253,9 @@ func (s *timeSource) reportTime(response *controlpb.MapResponse) {
 	defer s.mutex.Unlock()
 	response.ClusterTimeNs, response.TimeEpoch = s.ReadWithEpoch()
 	response.SiteTimesNs = s.siteTimesNs
+	if s.measured.isFinal && time.Since(s.activeAt) <= maxLeaderPause {
+		response.MeasuredTimeNs = s.readMeasuredNs()
+	}
 }
 
 // isStepConfirmed reports whether all sites show timeNs, and one of them does so without a step. That is the case

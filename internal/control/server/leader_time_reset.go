@@ -51,15 +51,11 @@ func (l *leader) resetTime(ctx context.Context, request *controlpb.ResetTimeRequ
 
 // readTime returns the cluster time, or fails while the leader does not know it.
 func (l *leader) readTime(context.Context, *controlpb.StatusRequest) (*controlpb.TimeRecord, error) {
-	source := l.timeSource
-	source.mutex.Lock()
-	defer source.mutex.Unlock()
-	source.discardTimeAfterPause()
-	nowNs, timeEpoch := source.ReadWithEpoch()
-	if nowNs == 0 {
+	record := l.timeSource.buildTimeRecord()
+	if record.TimeMs == 0 {
 		return nil, errors.New("the control leader does not know the cluster time")
 	}
-	return &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}, nil
+	return record, nil
 }
 
 // planReset returns the header of m after a reset, and the times before and after it.
@@ -76,6 +72,7 @@ func (s *timeSource) planReset(m *cluster.Map) (*clusterpb.Header, *controlpb.Re
 	elapsedMs, _ := s.steps.compareTime(header.ClockHistory, currentNs)
 	header.ClockHistory = &clusterpb.ClockHistory{ElapsedMs: elapsedMs, Steps: header.ClockHistory.GetSteps()}
 	header.ClockHistory.AddStep(response.TimeMs)
+	s.recordMeasuredTime(m, header.ClockHistory, timeNs)
 	if m.Supports(release.TimeRecords) {
 		header.TimeEpoch = m.Version + 1 // A counter could repeat after a metadata recovery.
 	}

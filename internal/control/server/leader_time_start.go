@@ -26,10 +26,9 @@ const (
 // runTimeRecords stores the cluster time, so that a restart with clocks that are behind does not step it back.
 func (l *leader) runTimeRecords(ctx context.Context) {
 	for recordedMs := int64(0); ; {
-		nowNs, timeEpoch := l.timeSource.readTimeToRecord()
-		record := &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}
+		record := l.timeSource.buildTimeRecord()
 		isDue := cluster.Duration(record.TimeMs-recordedMs).Abs() >= timeRecordInterval-control.RetryInterval
-		if nowNs != 0 && isDue && l.getMap().Supports(release.TimeRecords) {
+		if record.TimeMs != 0 && isDue && l.getMap().Supports(release.TimeRecords) {
 			if _, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RecordTime{RecordTime: record}}); err == nil {
 				recordedMs = record.TimeMs
 			}
@@ -40,11 +39,15 @@ func (l *leader) runTimeRecords(ctx context.Context) {
 	}
 }
 
-func (s *timeSource) readTimeToRecord() (nowNs int64, timeEpoch uint64) {
+// buildTimeRecord returns a record whose TimeMs is zero while the time is unknown.
+func (s *timeSource) buildTimeRecord() *controlpb.TimeRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardTimeAfterPause()
-	return s.ReadWithEpoch()
+	nowNs, timeEpoch := s.ReadWithEpoch()
+	return &controlpb.TimeRecord{
+		TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch, MeasuredMs: time.Duration(s.readMeasuredNs()).Milliseconds(),
+	}
 }
 
 // loadTimeSource sets l.timeSource. The local map must include the commands of earlier terms.
@@ -55,11 +58,12 @@ func (l *leader) loadTimeSource(ctx context.Context) error {
 	}
 	defer view.Close()
 	header := l.getMap().Header
-	recordedMs, err := state.ReadRecordedTimeMs(view, header)
+	record, err := state.ReadTimeRecord(view, header)
 	if err != nil {
 		return err
 	}
-	l.timeSource = newTimeSource(l.config.Client.Clock(), header.TimeEpoch, int64(cluster.Duration(recordedMs)))
+	l.timeSource = newTimeSource(l.config.Client.Clock(), header.TimeEpoch, int64(cluster.Duration(record.TimeMs)))
+	l.timeSource.startMeasuredClock(int64(cluster.Duration(record.MeasuredMs)))
 	return nil
 }
 

@@ -6,18 +6,19 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 )
 
-// ReadRecordedTimeMs returns a time that the cluster time has reached in the time epoch of header, or zero in a new cluster.
-// Without a time record, as after a reset or a metadata recovery, that follows from the less precise clock history.
-func ReadRecordedTimeMs(reader Reader, header *clusterpb.Header) (timeMs int64, err error) {
-	if history := header.ClockHistory; history != nil {
-		timeMs = history.ElapsedMs + history.GetOffsetMs() - control.MaxClockDifference.Milliseconds()
-	}
+// ReadTimeRecord returns times that the cluster has reached in the time epoch of header, or zeros in a new cluster.
+// Without a time record, as after a reset or a metadata recovery, they follow from the less precise clock history.
+func ReadTimeRecord(reader Reader, header *clusterpb.Header) (*controlpb.TimeRecord, error) {
 	record := &controlpb.TimeRecord{}
 	if _, err := readRow(reader, []byte{prefixTimeRecord}, record); err != nil {
-		return 0, err
+		return nil, err
 	}
-	if record.TimeEpoch == header.TimeEpoch {
-		timeMs = max(timeMs, record.TimeMs)
+	if record.TimeEpoch != header.TimeEpoch {
+		record = &controlpb.TimeRecord{TimeEpoch: header.TimeEpoch}
 	}
-	return timeMs, nil
+	if history := header.ClockHistory; history != nil {
+		record.TimeMs = max(record.TimeMs, history.ElapsedMs+history.GetOffsetMs()-control.MaxClockDifference.Milliseconds())
+		record.MeasuredMs = max(record.MeasuredMs, history.MeasuredMs)
+	}
+	return record, nil
 }

@@ -30,24 +30,14 @@ func (m *Segment) CloneVT() *Segment {
 	if rhs := m.UntrimmedPositions; rhs != nil {
 		tmpContainer := make([]*indexpb.OutboxPosition, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface {
-				CloneVT() *indexpb.OutboxPosition
-			}); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*indexpb.OutboxPosition)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.UntrimmedPositions = tmpContainer
 	}
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*indexpb.OutboxRow, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *indexpb.OutboxRow }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*indexpb.OutboxRow)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Rows = tmpContainer
 	}
@@ -86,13 +76,7 @@ func (this *Segment) EqualVT(that *Segment) bool {
 			if q == nil {
 				q = &indexpb.OutboxPosition{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*indexpb.OutboxPosition) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -109,11 +93,7 @@ func (this *Segment) EqualVT(that *Segment) bool {
 			if q == nil {
 				q = &indexpb.OutboxRow{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*indexpb.OutboxRow) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -160,48 +140,24 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Rows) > 0 {
 		for iNdEx := len(m.Rows) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Rows[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Rows[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Rows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
 	}
 	if len(m.UntrimmedPositions) > 0 {
 		for iNdEx := len(m.UntrimmedPositions) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.UntrimmedPositions[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.UntrimmedPositions[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.UntrimmedPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -233,25 +189,13 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	if len(m.UntrimmedPositions) > 0 {
 		for _, e := range m.UntrimmedPositions {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if len(m.Rows) > 0 {
 		for _, e := range m.Rows {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -356,16 +300,8 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UntrimmedPositions = append(m.UntrimmedPositions, &indexpb.OutboxPosition{})
-			if unmarshal, ok := interface{}(m.UntrimmedPositions[len(m.UntrimmedPositions)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UntrimmedPositions[len(m.UntrimmedPositions)-1]); err != nil {
-					return err
-				}
+			if err := m.UntrimmedPositions[len(m.UntrimmedPositions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -398,16 +334,8 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Rows = append(m.Rows, &indexpb.OutboxRow{})
-			if unmarshal, ok := interface{}(m.Rows[len(m.Rows)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Rows[len(m.Rows)-1]); err != nil {
-					return err
-				}
+			if err := m.Rows[len(m.Rows)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

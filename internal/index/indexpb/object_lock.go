@@ -9,17 +9,12 @@ import (
 // NewRetention returns the lock that is requested at the cluster time now, and that no later step of that time ends before until.
 func NewRetention(mode clusterpb.RetentionMode, until, now time.Time, history *clusterpb.ClockHistory) *ObjectLock {
 	untilMs := until.Add(time.Millisecond - 1).UnixMilli() // Rounded up.
-	return &ObjectLock{Mode: mode, RetainUntil: &ClockReading{TimeMs: untilMs, ElapsedMs: untilMs - history.BoundOffsetMs(now.UnixMilli())}}
+	return &ObjectLock{Mode: mode, RetainUntil: &ClockReading{TimeMs: untilMs, MeasuredMs: untilMs - history.BoundOffsetMs(now.UnixMilli())}}
 }
 
-// NewClockReading returns the instant that the cluster time now proves to have passed.
-func NewClockReading(now time.Time, history *clusterpb.ClockHistory) *ClockReading {
-	return &ClockReading{TimeMs: now.UnixMilli(), ElapsedMs: history.RevertSteps(now, 0).UnixMilli()}
-}
-
-// NewRecordedReading is NewClockReading for a caller that does not trust its own clock. It can be a minute old.
+// NewRecordedReading returns an instant that has passed, whatever the caller's clock now shows. It can be a minute old.
 func NewRecordedReading(now time.Time, history *clusterpb.ClockHistory) *ClockReading {
-	return NewClockReading(time.UnixMilli(min(now.UnixMilli(), history.GetRecordedTime().UnixMilli())), history)
+	return &ClockReading{TimeMs: min(now.UnixMilli(), history.GetMeasuredMs()+history.GetMeasuredOffsetMs()), MeasuredMs: history.GetMeasuredMs()}
 }
 
 // AllowsDeletion reports whether a version with the lock l, which may be nil, can be deleted once reached has passed.
@@ -35,7 +30,7 @@ func (l *ObjectLock) ReplaceRetention(next *ObjectLock, reached *ClockReading, b
 			return false
 		}
 		// After a step forward, a later date can be an earlier instant.
-		until.ElapsedMs = max(until.ElapsedMs, l.RetainUntil.ElapsedMs)
+		until.MeasuredMs = max(until.MeasuredMs, l.RetainUntil.MeasuredMs)
 	}
 	l.Mode, l.RetainUntil = next.Mode, until
 	return true
@@ -46,7 +41,7 @@ func (l *ObjectLock) isRetained(reached *ClockReading, bypassesGovernance bool) 
 	if until == nil || bypassesGovernance && l.Mode == clusterpb.RetentionMode_RETENTION_GOVERNANCE {
 		return false
 	}
-	return until.TimeMs > reached.GetTimeMs() || until.ElapsedMs > reached.GetElapsedMs()
+	return until.TimeMs > reached.GetTimeMs() || until.MeasuredMs > reached.GetMeasuredMs()
 }
 
 // AppendLock sets Lock in the stored form of an Object that has none, without decoding it.

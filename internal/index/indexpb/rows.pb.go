@@ -376,11 +376,11 @@ func (x *ObjectLock) GetLegalHold() bool {
 	return false
 }
 
-// ClockReading is an instant in the cluster time, and in the elapsed time of cluster.ClockHistory, which has no steps.
+// ClockReading is an instant in the cluster time, and in the measured time of cluster.ClockHistory, which has no steps.
 type ClockReading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	MeasuredMs    int64                  `protobuf:"varint,2,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,9 +422,9 @@ func (x *ClockReading) GetTimeMs() int64 {
 	return 0
 }
 
-func (x *ClockReading) GetElapsedMs() int64 {
+func (x *ClockReading) GetMeasuredMs() int64 {
 	if x != nil {
-		return x.ElapsedMs
+		return x.MeasuredMs
 	}
 	return 0
 }
@@ -1337,11 +1337,11 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\fretain_until\x18\x02 \x01(\v2\x1c.tristore.index.ClockReadingR\vretainUntil\x12\"\n" +
 	"\n" +
 	"legal_hold\x18\x03 \x01(\bH\x00R\tlegalHold\x88\x01\x01B\r\n" +
-	"\v_legal_hold\"F\n" +
+	"\v_legal_hold\"H\n" +
 	"\fClockReading\x12\x17\n" +
-	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
-	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"2\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1f\n" +
+	"\vmeasured_ms\x18\x02 \x01(\x03R\n" +
+	"measuredMs\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\">\n" +

@@ -130,7 +130,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	}
 	r := new(ClockReading)
 	r.TimeMs = m.TimeMs
-	r.ElapsedMs = m.ElapsedMs
+	r.MeasuredMs = m.MeasuredMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -651,7 +651,7 @@ func (this *ClockReading) EqualVT(that *ClockReading) bool {
 	if this.TimeMs != that.TimeMs {
 		return false
 	}
-	if this.ElapsedMs != that.ElapsedMs {
+	if this.MeasuredMs != that.MeasuredMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1439,8 +1439,8 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ElapsedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
+	if m.MeasuredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2369,8 +2369,8 @@ func (m *ClockReading) SizeVT() (n int) {
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
-	if m.ElapsedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	if m.MeasuredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeasuredMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3525,9 +3525,9 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredMs", wireType)
 			}
-			m.ElapsedMs = 0
+			m.MeasuredMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3537,7 +3537,7 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ElapsedMs |= int64(b&0x7F) << shift
+				m.MeasuredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -500,7 +500,7 @@ type Mutation struct {
 	ModifiedMs            int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`                                    // That of the Object in row. If it is set, the range's time floor applies.
 	LeaderTimeMs          int64                  `protobuf:"varint,41,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`                            // Only the leader sets it, and only with has_final_time. It replaces an earlier modified_ms.
 	TimeEpoch             uint64                 `protobuf:"varint,42,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                                       // Of modified_ms and leader_time_ms; zero if a reset may have followed them. It needs cluster version 6.
-	ClockOffsetMs         int64                  `protobuf:"zigzag64,61,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`                       // At most modified_ms minus the elapsed time, for a default retention. It needs release.ObjectLock.
+	ClockOffsetMs         int64                  `protobuf:"zigzag64,61,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`                       // At most modified_ms minus the measured time, for a default retention. It needs release.ObjectLock.
 	Origin                FeedEvent_Origin       `protobuf:"varint,150,opt,name=origin,proto3,enum=tristore.index.FeedEvent_Origin" json:"origin,omitempty"`                        // Of a PUT. It needs release.Feeds.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

@@ -147,7 +147,7 @@ func TestLockThatIsDamagedInItsLeaderStillProtectsItsVersion(t *testing.T) {
 		f.requireSuccess(err)
 		leader := f.Server(f.leaderID)
 		leader.InterceptMutations(damageOnce(f.t, func(request *indexpb.WriterBatch) { request.Mutations[0].Arguments.Lock.RetainUntil.Reset() }), keepMessage)
-		retention := &indexpb.ObjectLock{Mode: clusterpb.RetentionMode_RETENTION_COMPLIANCE, RetainUntil: &indexpb.ClockReading{TimeMs: 9000, ElapsedMs: 9000}}
+		retention := &indexpb.ObjectLock{Mode: clusterpb.RetentionMode_RETENTION_COMPLIANCE, RetainUntil: &indexpb.ClockReading{TimeMs: 9000, MeasuredMs: 9000}}
 		f.requireSuccess(client.SetRetention(ctx, damagedKey, 1, nil, retention, index.Conditions{}))
 
 		requireRefusal := func() {

@@ -29,7 +29,7 @@ func (c *change) buildNewLock() *indexpb.ObjectLock {
 	lock := cmp.Or(requested.CloneVT(), new(indexpb.ObjectLock))
 	lock.Mode = defaults.DefaultMode
 	untilMs := modified.AddDate(int(defaults.DefaultYears), 0, int(defaults.DefaultDays)).UnixMilli()
-	lock.RetainUntil = &indexpb.ClockReading{TimeMs: untilMs, ElapsedMs: untilMs - c.mutation.ClockOffsetMs}
+	lock.RetainUntil = &indexpb.ClockReading{TimeMs: untilMs, MeasuredMs: untilMs - c.mutation.ClockOffsetMs}
 	return lock
 }
 
