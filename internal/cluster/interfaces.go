@@ -75,7 +75,7 @@ const (
 	UnscrubbedExtents
 	// UncopiedExtents satisfy IsRebuiltByRepair, and are in a group with a move that they have not completed.
 	UncopiedExtents
-	// UnrecoverableExtents are sealed or quarantined and marked unrecoverable, with an epoch at or below the collectable epoch.
+	// UnrecoverableExtents are sealed or quarantined and unrecoverable or without their names, with an epoch at or below the collectable epoch.
 	UnrecoverableExtents
 	// RepackableExtents are sealed and recoverable, have an epoch at or below the collectable epoch, and
 	// have a repack reason that is due.

@@ -41,6 +41,8 @@ func (c *Client) raiseRangeFloor(ctx context.Context, key []byte, floor uint64) 
 type References struct {
 	Locators   []*clusterpb.Locator
 	EpochFloor uint64
+	// IsEncrypted reports that there are Locators, and that the row of each is encrypted.
+	IsEncrypted bool
 }
 
 // GetReferences returns one value per key, or an error. A deleted bucket is not an error. If
@@ -62,7 +64,8 @@ func (c *Client) GetReferences(ctx context.Context, keys []Key, extentIDs ...uin
 			if err := convertStatus(op.result.Status); err != nil {
 				return nil, err
 			}
-			references = append(references, References{Locators: op.result.Details.GetLocators(), EpochFloor: op.result.Details.GetEpochFloor()})
+			details := op.result.Details
+			references = append(references, References{Locators: details.GetLocators(), EpochFloor: details.GetEpochFloor(), IsEncrypted: details.GetIsEncrypted()})
 		}
 	}
 	return references, nil

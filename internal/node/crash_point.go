@@ -22,7 +22,7 @@ import (
 
 var faultPoints = slices.Concat(
 	object.FaultPoints, extent.FaultPoints, index.FaultPoints, indexserver.FaultPoints, replication.FaultPoints,
-	controlserver.FaultPoints, repair.FaultPoints, repack.FaultPoints, gc.FaultPoints, []fault.Point{gc.PointBeforeSearch},
+	controlserver.FaultPoints, repair.FaultPoints, repack.FaultPoints, gc.FaultPoints, []fault.Point{gc.PointBeforeSearch, repack.PointAfterNameTable},
 )
 
 // crashTrigger kills the node's process at one fault point.

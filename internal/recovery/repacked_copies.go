@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/nametable"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
@@ -37,11 +38,15 @@ type copySearch struct {
 	recordsByKey map[index.Key][]format.RecordEntry
 	// unscannedRows are the later extents whose records may be missing from recordsByKey.
 	unscannedRows []*clusterpb.Extent
+	// unnamedKeys has, for each extent with a readable name table, the selected keys by the index of their name.
+	unnamedKeys map[uint64]map[uint32]index.Key
+	// mutex guards the fields during the scans.
+	mutex sync.Mutex
 }
 
 // searchCopies scans the extents to which the repacker may have copied the records of entries.
 func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, entries []audit.DanglingEntry, table filteredTable) (*copySearch, error) {
-	search := &copySearch{isDangling: map[uint64]bool{}, recordsByKey: map[index.Key][]format.RecordEntry{}}
+	search := &copySearch{isDangling: map[uint64]bool{}, recordsByKey: map[index.Key][]format.RecordEntry{}, unnamedKeys: map[uint64]map[uint32]index.Key{}}
 	var firstSequence uint64 = math.MaxUint64
 	for _, entry := range entries {
 		search.isDangling[entry.ExtentID] = true
@@ -52,37 +57,55 @@ func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, 
 	if err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	var scans errgroup.Group
-	scans.SetLimit(maxConcurrentExtents)
-	for _, row := range rows {
-		if cluster.GetExtentSequence(row.Id) <= firstSequence { // An output is allocated after its inputs.
-			continue
-		}
-		scans.Go(func() error {
-			var records []format.RecordEntry
-			isComplete := false
-			if !table.isOmitted(row.Id) && !search.isDangling[row.Id] {
-				var err error
-				records, err = scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
-				isComplete = err == nil && !row.HasProvisionalSeal && row.BlockCount > 0
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if !isComplete {
-				search.unscannedRows = append(search.unscannedRows, row)
-			}
-			for _, record := range records {
-				key := index.Key{BucketID: record.BucketID, Name: record.Key}
-				if others, isSelected := search.recordsByKey[key]; isSelected {
-					search.recordsByKey[key] = append(others, record)
+	rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool {
+		return cluster.GetExtentSequence(row.Id) <= firstSequence // An output is allocated after its inputs.
+	})
+	// A second pass reads the extents with unnamed records again, once the first has found their tables.
+	var postponedRows []*clusterpb.Extent
+	for _, isSecondPass := range []bool{false, true} {
+		var scans errgroup.Group
+		scans.SetLimit(maxConcurrentExtents)
+		for _, row := range rows {
+			scans.Go(func() error {
+				var records []format.RecordEntry
+				isComplete := false
+				if !table.isOmitted(row.Id) && !search.isDangling[row.Id] {
+					var err error
+					records, err = scanRecords(ctx, extentReader, row) // The keys of the other records remain dangling, and are reported.
+					isComplete = err == nil && !row.HasProvisionalSeal && row.BlockCount > 0
 				}
-			}
-			return nil
-		})
+				search.addNameTable(ctx, extentReader, records)
+				search.mutex.Lock()
+				defer search.mutex.Unlock()
+				if !isSecondPass && slices.ContainsFunc(records, isUnnamedRecord) {
+					postponedRows = append(postponedRows, row)
+				} else if !search.addRecords(records) || !isComplete {
+					search.unscannedRows = append(search.unscannedRows, row)
+				}
+				return nil
+			})
+		}
+		_ = scans.Wait() // No scan returns an error.
+		rows = postponedRows
 	}
-	_ = scans.Wait() // No scan returns an error.
 	return search, ctx.Err()
+}
+
+// addRecords keeps those of records that have a selected key. It reports false if some have no name table.
+func (s *copySearch) addRecords(records []format.RecordEntry) (hasAllNames bool) {
+	hasAllNames = true
+	for _, record := range records {
+		key := index.Key{BucketID: record.BucketID, Name: record.Key}
+		if reference, isUnnamed := nametable.ParseReference(record.Owner); isUnnamed {
+			keys := s.unnamedKeys[record.Locator.ExtentId]
+			key, hasAllNames = keys[reference.Index], hasAllNames && keys != nil
+			record.BucketID, record.Key = key.BucketID, key.Name
+		}
+		if others, isSelected := s.recordsByKey[key]; isSelected {
+			s.recordsByKey[key] = append(others, record)
+		}
+	}
+	return hasAllNames
 }
 
 // relocateToRepackedCopies repeats the relocations that a recovery has lost, for the dangling entries whose records the

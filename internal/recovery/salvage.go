@@ -102,6 +102,9 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 	entries, scanErr := scanRecords(ctx, extentReader, row)
 	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
 	defer cancel()
+	if entries, err = c.resolveNames(ctx, extentReader, row, entries); err != nil {
+		return nil, err
+	}
 	var keys []index.Key
 	for _, entry := range entries {
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})

@@ -15,27 +15,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// FindText returns the files at or below path that contain text. It skips a file that is removed meanwhile.
+// FindText returns the files at or below path that contain text.
 func FindText(fs vfs.FS, path, text string) (paths []string, err error) {
+	err = VisitFiles(fs, path, func(path string, contents []byte) {
+		if bytes.Contains(contents, []byte(text)) {
+			paths = append(paths, path)
+		}
+	})
+	return paths, err
+}
+
+// VisitFiles calls visit for each file at or below path. The contents of a table are followed by its decoded rows.
+// It skips a file that is removed meanwhile.
+func VisitFiles(fs vfs.FS, path string, visit func(path string, contents []byte)) error {
 	info, err := fs.Stat(path)
 	if err != nil {
-		return nil, ignoreRemoval(err)
+		return ignoreRemoval(err)
 	}
 	if !info.IsDir() {
-		found, err := searchFile(fs, path, []byte(text))
-		if found {
-			paths = []string{path}
-		}
-		return paths, ignoreRemoval(err)
+		return ignoreRemoval(visitFile(fs, path, visit))
 	}
 	names, err := fs.List(path)
 	err = ignoreRemoval(err)
 	for _, name := range names {
-		childPaths, childErr := FindText(fs, fs.PathJoin(path, name), text)
-		paths = append(paths, childPaths...)
-		err = errors.Join(err, childErr)
+		err = errors.Join(err, VisitFiles(fs, fs.PathJoin(path, name), visit))
 	}
-	return paths, err
+	return err
 }
 
 func ignoreRemoval(err error) error {
@@ -45,21 +50,21 @@ func ignoreRemoval(err error) error {
 	return err
 }
 
-func searchFile(fs vfs.FS, path string, text []byte) (bool, error) {
+func visitFile(fs vfs.FS, path string, visit func(path string, contents []byte)) error {
 	file, err := fs.Open(path)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer file.Close()
 	contents, err := io.ReadAll(file)
-	if found := bytes.Contains(contents, text); found || err != nil || !strings.HasSuffix(path, ".sst") {
-		return found, err
+	var decoded []byte
+	if err == nil && strings.HasSuffix(path, ".sst") {
+		if decoded, err = decodeTable(contents); err != nil {
+			err = fmt.Errorf("decode table %s: %w", path, err)
+		}
 	}
-	decoded, err := decodeTable(contents)
-	if err != nil {
-		return false, fmt.Errorf("decode table %s: %w", path, err)
-	}
-	return bytes.Contains(decoded, text), nil
+	visit(path, append(contents, decoded...))
+	return err
 }
 
 // decodeTable concatenates all keys and values of a table, including tombstones and overwritten values.

@@ -4173,7 +4173,7 @@ type Extent struct {
 	HasWrongParity   bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
 	RepackReason     RepackReason           `protobuf:"varint,20,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	// The extent holds no object that was deleted before this time: that of its allocation, or the start of
-	// the last measurement that found no garbage. Zero if it was allocated before cluster version 4.
+	// the last measurement after which no garbage was readable. Zero if it was allocated before cluster version 4.
 	ErasedBeforeMs int64 `protobuf:"varint,50,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
 	// The extent is open and fenced, and its seal waits for absent drives. Meanwhile geometry, block_count, the missing
 	// slots and copied_move_id describe the stripes that are known so far, for repair and moves.
@@ -4195,8 +4195,12 @@ type Extent struct {
 	IsCopySalvaged bool `protobuf:"varint,29,opt,name=is_copy_salvaged,json=isCopySalvaged,proto3" json:"is_copy_salvaged,omitempty"`
 	// The missing slots that the writer has skipped, and that were neither damaged nor replaced since. It needs release.SkippedShards.
 	SkippedShards []*SkippedShard `protobuf:"bytes,70,rep,name=skipped_shards,json=skippedShards,proto3" json:"skipped_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next three need release.NameTables. See package nametable.
+	NameTableId          uint64 `protobuf:"fixed64,140,opt,name=name_table_id,json=nameTableId,proto3" json:"name_table_id,omitempty"`                           // The extent with the table that has replaced the first one, or zero.
+	HasUnreferencedNames bool   `protobuf:"varint,141,opt,name=has_unreferenced_names,json=hasUnreferencedNames,proto3" json:"has_unreferenced_names,omitempty"` // In that table, at the last measurement.
+	LacksNames           bool   `protobuf:"varint,142,opt,name=lacks_names,json=lacksNames,proto3" json:"lacks_names,omitempty"`                                 // Only a search of the whole index can prove the extent unreferenced.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -4437,6 +4441,27 @@ func (x *Extent) GetSkippedShards() []*SkippedShard {
 		return x.SkippedShards
 	}
 	return nil
+}
+
+func (x *Extent) GetNameTableId() uint64 {
+	if x != nil {
+		return x.NameTableId
+	}
+	return 0
+}
+
+func (x *Extent) GetHasUnreferencedNames() bool {
+	if x != nil {
+		return x.HasUnreferencedNames
+	}
+	return false
+}
+
+func (x *Extent) GetLacksNames() bool {
+	if x != nil {
+		return x.LacksNames
+	}
+	return false
 }
 
 // SkippedShard is a shard file whose drive has acknowledged its first block_count blocks, which end with a unit.
@@ -4690,6 +4715,7 @@ type ExtentClass struct {
 	IsRecovery         bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
 	HasProvisionalSeal bool                   `protobuf:"varint,12,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
 	IsSpare            bool                   `protobuf:"varint,14,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
+	LacksNames         bool                   `protobuf:"varint,140,opt,name=lacks_names,json=lacksNames,proto3" json:"lacks_names,omitempty"`
 	RepackReason       RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	ExtentCount        uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
 	BlockCount         uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
@@ -4803,6 +4829,13 @@ func (x *ExtentClass) GetHasProvisionalSeal() bool {
 func (x *ExtentClass) GetIsSpare() bool {
 	if x != nil {
 		return x.IsSpare
+	}
+	return false
+}
+
+func (x *ExtentClass) GetLacksNames() bool {
+	if x != nil {
+		return x.LacksNames
 	}
 	return false
 }
@@ -5615,8 +5648,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03put\x18\x05 \x01(\bR\x03put\x12'\n" +
 	"\x0fdelete_versions\x18= \x01(\bR\x0edeleteVersions\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12+\n" +
-	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\x9a\n" +
-	"\n" +
+	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\x98\v\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -5651,7 +5683,11 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\bis_spare\x18\x1a \x01(\bR\aisSpare\x12H\n" +
 	"\x0fsalvaged_shards\x18\x1c \x03(\v2\x1f.tristore.cluster.SalvagedShardR\x0esalvagedShards\x12(\n" +
 	"\x10is_copy_salvaged\x18\x1d \x01(\bR\x0eisCopySalvaged\x12E\n" +
-	"\x0eskipped_shards\x18F \x03(\v2\x1e.tristore.cluster.SkippedShardR\rskippedShards\".\n" +
+	"\x0eskipped_shards\x18F \x03(\v2\x1e.tristore.cluster.SkippedShardR\rskippedShards\x12#\n" +
+	"\rname_table_id\x18\x8c\x01 \x01(\x06R\vnameTableId\x125\n" +
+	"\x16has_unreferenced_names\x18\x8d\x01 \x01(\bR\x14hasUnreferencedNames\x12 \n" +
+	"\vlacks_names\x18\x8e\x01 \x01(\bR\n" +
+	"lacksNames\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -5673,7 +5709,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xc9\x05\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xeb\x05\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -5687,7 +5723,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vis_recovery\x18\x14 \x01(\bR\n" +
 	"isRecovery\x120\n" +
 	"\x14has_provisional_seal\x18\f \x01(\bR\x12hasProvisionalSeal\x12\x19\n" +
-	"\bis_spare\x18\x0e \x01(\bR\aisSpare\x12C\n" +
+	"\bis_spare\x18\x0e \x01(\bR\aisSpare\x12 \n" +
+	"\vlacks_names\x18\x8c\x01 \x01(\bR\n" +
+	"lacksNames\x12C\n" +
 	"\rrepack_reason\x18\v \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +

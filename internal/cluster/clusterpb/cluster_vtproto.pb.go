@@ -1114,6 +1114,9 @@ func (m *Extent) CloneVT() *Extent {
 	r.ReservedBytes = m.ReservedBytes
 	r.IsSpare = m.IsSpare
 	r.IsCopySalvaged = m.IsCopySalvaged
+	r.NameTableId = m.NameTableId
+	r.HasUnreferencedNames = m.HasUnreferencedNames
+	r.LacksNames = m.LacksNames
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1251,6 +1254,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.IsRecovery = m.IsRecovery
 	r.HasProvisionalSeal = m.HasProvisionalSeal
 	r.IsSpare = m.IsSpare
+	r.LacksNames = m.LacksNames
 	r.RepackReason = m.RepackReason
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
@@ -3294,6 +3298,15 @@ func (this *Extent) EqualVT(that *Extent) bool {
 			}
 		}
 	}
+	if this.NameTableId != that.NameTableId {
+		return false
+	}
+	if this.HasUnreferencedNames != that.HasUnreferencedNames {
+		return false
+	}
+	if this.LacksNames != that.LacksNames {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3482,6 +3495,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 		}
 	}
 	if this.IsRecovery != that.IsRecovery {
+		return false
+	}
+	if this.LacksNames != that.LacksNames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7071,6 +7087,38 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksNames {
+		i--
+		if m.LacksNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HasUnreferencedNames {
+		i--
+		if m.HasUnreferencedNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.NameTableId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameTableId))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.SkippedShards) > 0 {
 		for iNdEx := len(m.SkippedShards) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SkippedShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7533,6 +7581,18 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksNames {
+		i--
+		if m.LacksNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsRecovery {
 		i--
@@ -9426,6 +9486,15 @@ func (m *Extent) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NameTableId != 0 {
+		n += 10
+	}
+	if m.HasUnreferencedNames {
+		n += 3
+	}
+	if m.LacksNames {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9561,6 +9630,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SalvagedSlotsHigh)*8)) + len(m.SalvagedSlotsHigh)*8
 	}
 	if m.IsRecovery {
+		n += 3
+	}
+	if m.LacksNames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -19268,6 +19340,56 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameTableId", wireType)
+			}
+			m.NameTableId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameTableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreferencedNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreferencedNames = bool(v != 0)
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20140,6 +20262,26 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,11 +138,11 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		}
 	case cluster.UnrecoverableExtents:
 		// The summary avoids a scan of the degraded extents of every group during a rebuild.
-		if found, err := l.hasClass(group.Id, (*clusterpb.ExtentClass).GetUnrecoverable); !found {
+		if found, err := l.hasClass(group.Id, func(class *clusterpb.ExtentClass) bool { return class.Unrecoverable || class.LacksNames }); !found {
 			return err
 		}
 		isSelected = func(row *clusterpb.Extent) bool {
-			return row.Unrecoverable && row.Epoch <= header.CollectableEpoch
+			return (row.Unrecoverable || row.LacksNames) && row.Epoch <= header.CollectableEpoch
 		}
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.CollectableExtents:

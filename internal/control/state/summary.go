@@ -26,7 +26,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	class := &clusterpb.ExtentClass{
 		State: row.State, Geometry: row.Geometry,
 		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable, IsRecovery: cluster.IsRecoveryExtent(row.Id),
-		RepackReason: row.RepackReason, HasProvisionalSeal: row.HasProvisionalSeal, IsSpare: row.IsSpare,
+		RepackReason: row.RepackReason, HasProvisionalSeal: row.HasProvisionalSeal, IsSpare: row.IsSpare, LacksNames: row.LacksNames,
 	}
 	class.SetMissingSlots(row.MissingSlots())
 	class.SetSalvagedSlots(row.SalvagedSlots())
@@ -51,7 +51,8 @@ func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
 		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId), cmp.Compare(a.RepackReason, b.RepackReason))
 	return cmp.Or(order, compareBooleans(a.Unrecoverable, b.Unrecoverable), compareBooleans(a.IsRecovery, b.IsRecovery),
-		compareBooleans(a.HasProvisionalSeal, b.HasProvisionalSeal), a.SalvagedSlots().Compare(b.SalvagedSlots()), compareBooleans(a.IsSpare, b.IsSpare))
+		compareBooleans(a.HasProvisionalSeal, b.HasProvisionalSeal), a.SalvagedSlots().Compare(b.SalvagedSlots()), compareBooleans(a.IsSpare, b.IsSpare),
+		compareBooleans(a.LacksNames, b.LacksNames))
 }
 
 func compareBooleans(a, b bool) int {

@@ -39,7 +39,7 @@ func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, record
 	entries := make([]RecordEntry, len(records))
 	offset := recordTableSize
 	for index, record := range records {
-		entries[index] = RecordEntry{record.Owner, header.newLocator(offset, len(record.Data.Bytes), record.Checksums.Seed)}
+		entries[index] = RecordEntry{Owner: record.Owner, Locator: header.newLocator(offset, len(record.Data.Bytes), record.Checksums.Seed)}
 		offset += computeStoredSize(len(record.Data.Bytes))
 	}
 	return header, entries

@@ -18,6 +18,8 @@ const (
 type RecordEntry struct {
 	Owner
 	Locator *clusterpb.Locator
+	// IsEncrypted is not stored. The collector sets it from the rows that refer to the record.
+	IsEncrypted bool
 }
 
 func computeEntrySize(owner Owner) int { return fixedEntrySize + len(owner.Key) }

@@ -91,6 +91,9 @@ func (p *Packer) Open(ctx context.Context, request cluster.AllocationRequest) (*
 	return e, nil
 }
 
+// ID returns the extent's ID.
+func (e *Extent) ID() uint64 { return e.row.Id }
+
 // Geometry returns the extent's code.
 func (e *Extent) Geometry() erasure.Geometry { return e.geometry }
 

@@ -59,6 +59,9 @@ func (o *Object) IsEncrypted() bool {
 	return len(o.Envelope) > 0 && !slices.ContainsFunc(o.Parts, func(part *ObjectPart) bool { return len(part.Envelope) == 0 })
 }
 
+// IsEncrypted reports whether the bytes are encrypted.
+func (p *Part) IsEncrypted() bool { return len(p.Envelope) > 0 }
+
 // EncodeRow returns the stored form of message.
 func EncodeRow(message rpc.Message) []byte {
 	row := make([]byte, 1+message.SizeVT())

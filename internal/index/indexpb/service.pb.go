@@ -1811,6 +1811,7 @@ type Details struct {
 	HasOutboxRows          bool                 `protobuf:"varint,150,opt,name=has_outbox_rows,json=hasOutboxRows,proto3" json:"has_outbox_rows,omitempty"`                                   // A command has stopped at its limit of outbox rows to delete, and must be repeated.
 	OutboxPage             *OutboxPage          `protobuf:"bytes,151,opt,name=outbox_page,json=outboxPage,proto3" json:"outbox_page,omitempty"`
 	PendingOutbox          *PendingOutbox       `protobuf:"bytes,152,opt,name=pending_outbox,json=pendingOutbox,proto3" json:"pending_outbox,omitempty"`
+	IsEncrypted            bool                 `protobuf:"varint,140,opt,name=is_encrypted,json=isEncrypted,proto3" json:"is_encrypted,omitempty"`     // REFERENCES: there are locators, and the row of each is encrypted.
 	TaggedVersion          *VersionSelector     `protobuf:"bytes,22,opt,name=tagged_version,json=taggedVersion,proto3" json:"tagged_version,omitempty"` // SET_TAGS. Absent from the result of a repeated mutation, and from that of release 0.4.0.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -1977,6 +1978,13 @@ func (x *Details) GetPendingOutbox() *PendingOutbox {
 		return x.PendingOutbox
 	}
 	return nil
+}
+
+func (x *Details) GetIsEncrypted() bool {
+	if x != nil {
+		return x.IsEncrypted
+	}
+	return false
 }
 
 func (x *Details) GetTaggedVersion() *VersionSelector {
@@ -3227,7 +3235,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\x12\"\n" +
 	"\rtime_floor_ms\x18\x05 \x01(\x03R\vtimeFloorMs\x123\n" +
 	"\x15configuration_version\x18\x06 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\x95\b\n" +
+	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xb9\b\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -3253,7 +3261,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fhas_outbox_rows\x18\x96\x01 \x01(\bR\rhasOutboxRows\x12<\n" +
 	"\voutbox_page\x18\x97\x01 \x01(\v2\x1a.tristore.index.OutboxPageR\n" +
 	"outboxPage\x12E\n" +
-	"\x0epending_outbox\x18\x98\x01 \x01(\v2\x1d.tristore.index.PendingOutboxR\rpendingOutbox\x12F\n" +
+	"\x0epending_outbox\x18\x98\x01 \x01(\v2\x1d.tristore.index.PendingOutboxR\rpendingOutbox\x12\"\n" +
+	"\fis_encrypted\x18\x8c\x01 \x01(\bR\visEncrypted\x12F\n" +
 	"\x0etagged_version\x18\x16 \x01(\v2\x1f.tristore.index.VersionSelectorR\rtaggedVersionB\x1c\n" +
 	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +

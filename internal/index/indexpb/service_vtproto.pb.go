@@ -482,6 +482,7 @@ func (m *Details) CloneVT() *Details {
 	r.HasOutboxRows = m.HasOutboxRows
 	r.OutboxPage = m.OutboxPage.CloneVT()
 	r.PendingOutbox = m.PendingOutbox.CloneVT()
+	r.IsEncrypted = m.IsEncrypted
 	r.TaggedVersion = m.TaggedVersion.CloneVT()
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1723,6 +1724,9 @@ func (this *Details) EqualVT(that *Details) bool {
 		return false
 	}
 	if !this.Configuration.EqualVT(that.Configuration) {
+		return false
+	}
+	if this.IsEncrypted != that.IsEncrypted {
 		return false
 	}
 	if this.HasOutboxRows != that.HasOutboxRows {
@@ -3693,6 +3697,18 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.IsEncrypted {
+		i--
+		if m.IsEncrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Configuration != nil {
 		size, err := m.Configuration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5454,6 +5470,9 @@ func (m *Details) SizeVT() (n int) {
 	if m.Configuration != nil {
 		l = m.Configuration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsEncrypted {
+		n += 3
 	}
 	if m.HasOutboxRows {
 		n += 3
@@ -9674,6 +9693,26 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEncrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEncrypted = bool(v != 0)
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOutboxRows", wireType)

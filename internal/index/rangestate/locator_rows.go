@@ -10,8 +10,11 @@ import (
 
 // locatorRow is a decoded row that holds locators.
 type locatorRow struct {
-	rowKey   []byte // Valid during the visit.
-	message  rpc.Message
+	rowKey  []byte // Valid during the visit.
+	message interface {
+		rpc.Message
+		IsEncrypted() bool
+	}
 	locators *[]*clusterpb.Locator // The field of message.
 }
 

@@ -35,7 +35,10 @@ func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) (e
 		return err
 	}
 	return visitLocatorRows(r.view, read.Key, read.ExtentIds, func(row locatorRow) {
-		details.Locators = append(details.Locators, selectLocators(*row.locators, read.ExtentIds)...)
+		if locators := selectLocators(*row.locators, read.ExtentIds); len(locators) > 0 {
+			details.IsEncrypted = row.message.IsEncrypted() && (details.IsEncrypted || len(details.Locators) == 0)
+			details.Locators = append(details.Locators, locators...)
+		}
 	})
 }
 

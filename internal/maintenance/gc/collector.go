@@ -15,8 +15,11 @@
 //  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never
 //     reused. A file that is found without a row passes through a quarantine of its own.
 //  6. Every step is idempotent, so any number of nodes may collect the same extent.
-//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every record referenced.
+//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every name referenced,
+//     or replaces the name table by one with only those. An unnamed record is encrypted, and its key is erased with its row.
 //  8. A tombstone is written only after the proof of 4, and the deletion of the row that rests on it.
+//  9. An erased name keeps the proof of 2 only in the incarnation that made it. After a recovery, and
+//     without its name table, an extent needs the scan of the whole index, as if it could not be decoded.
 package gc
 
 import (
@@ -154,9 +157,9 @@ func (c *collector) executeNextAction(ctx context.Context, extentID uint64) erro
 	switch {
 	case next == actionRestartQuarantine:
 		return c.restartQuarantine(ctx, row)
-	case next == actionReclaim && !row.Unrecoverable:
+	case next == actionReclaim && !needsSearch(row):
 		return c.reclaimRecords(ctx, row)
-	case next == actionEndQuarantine && !row.Unrecoverable:
+	case next == actionEndQuarantine && !needsSearch(row):
 		return c.endQuarantine(ctx, row)
 	default:
 		return err

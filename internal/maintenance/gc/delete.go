@@ -82,7 +82,10 @@ func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) er
 	if cluster.IsRecoveryExtent(row.Id) { // No index row refers to it, and newer checkpoints have replaced it.
 		return c.deleteExtent(ctx, row)
 	}
-	measured, err := c.measureLiveBytes(ctx, row, nil)
+	measured, isDeferred, err := c.measureOrDefer(ctx, row)
+	if isDeferred {
+		return err
+	}
 	if err == nil {
 		return c.deleteOrRestore(ctx, row, measured)
 	}

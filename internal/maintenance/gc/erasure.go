@@ -63,7 +63,7 @@ func (s *sweeper) measureDueExtents(ctx context.Context, rows []*clusterpb.Exten
 	return s.collectRows(ctx, func(collect func(*clusterpb.Extent) error) error {
 		for _, row := range rows {
 			isMeasurable := row.State == clusterpb.Extent_SEALED && row.Epoch <= clusterMap.Header.CollectableEpoch && !cluster.IsRecoveryExtent(row.Id)
-			if !isMeasurable || !clusterMap.IsErasureDue(row, s.Clock.Now().UnixMilli()) {
+			if !isMeasurable || !clusterMap.IsErasureDue(row, s.Clock.Now().UnixMilli()) || isWaitingForNameTable(clusterMap, row) {
 				continue
 			}
 			if err := collect(row); err != nil {
@@ -148,11 +148,15 @@ func describeErasureStep(row *clusterpb.Extent, clusterMap *cluster.Map, outage 
 		return "retained"
 	case row.Unrecoverable:
 		return "undecodable"
-	case cluster.IsUrgent(row.RepackReason) && !mayRewrite:
+	case row.LacksNames:
+		return "to find in the index"
+	case (cluster.IsUrgent(row.RepackReason) || row.HasUnreferencedNames) && !mayRewrite:
 		site, _ := outage.GetSite()
 		return fmt.Sprintf("to rewrite once site %s is back or replaced", clusterMap.Header.Sites[site].Name)
 	case cluster.IsUrgent(row.RepackReason):
 		return "to rewrite"
+	case row.HasUnreferencedNames:
+		return "to get a new name table"
 	default:
 		return "to measure"
 	}

@@ -19,8 +19,9 @@ type payloadSpan struct{ stripeBlock, start, end uint32 }
 // keySnapshot is what one read of the index shows of a key in one extent.
 type keySnapshot struct {
 	// spans are ordered by stripeBlock and start. Each end is the highest in its stripe so far.
-	spans      []payloadSpan
-	epochFloor uint64
+	spans       []payloadSpan
+	epochFloor  uint64
+	isEncrypted bool
 }
 
 func compareSpans(a, b payloadSpan) int {
@@ -38,7 +39,7 @@ func newKeySnapshot(references index.References) keySnapshot {
 			spans[i].end = max(spans[i].end, spans[i-1].end)
 		}
 	}
-	return keySnapshot{spans, references.EpochFloor}
+	return keySnapshot{spans, references.EpochFloor, references.IsEncrypted}
 }
 
 // overlaps reports whether the key refers to any byte of locator, which is in the snapshot's extent.

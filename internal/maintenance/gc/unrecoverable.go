@@ -76,7 +76,7 @@ func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, er
 		searched := s.lastRows[row.Id]
 		isNew := row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && searched == nil
 		hasQuarantineEnded := row.State == clusterpb.Extent_QUARANTINED && searched.GetState() != row.State && isSearchDue(row, s.Clock.Now(), clusterMap)
-		found = found || (isNew || hasQuarantineEnded) && !cluster.IsRecoveryExtent(row.Id)
+		found = found || (isNew || hasQuarantineEnded) && row.Unrecoverable && !cluster.IsRecoveryExtent(row.Id)
 		return nil
 	})
 	return found, err

@@ -24,7 +24,7 @@ const (
 	concurrentRowReads = 16
 )
 
-func estimatePlanBytes(entry format.RecordEntry) int { return planBytesPerRecord + len(entry.Key) }
+func estimatePlanBytes(key string) int { return planBytesPerRecord + len(key) }
 
 // Plan is the records of one output. The zero value is empty.
 type Plan struct {
@@ -38,9 +38,11 @@ type Plan struct {
 // outputRecord is one record of an output, and the consecutive records of one object that it replaces.
 type outputRecord struct {
 	format.Owner
-	sources   []*clusterpb.Locator
-	checksums []format.Checksums // Those stored with each source. They are set once it is read.
-	locator   *clusterpb.Locator // It is set once the record is verified.
+	sources      []*clusterpb.Locator
+	checksums    []format.Checksums // Those stored with each source. They are set once it is read.
+	locator      *clusterpb.Locator // It is set once the record is verified.
+	isEncrypted  bool
+	unnamedOwner format.Owner // Set if the key is in the output's name table.
 }
 
 func (r *outputRecord) indexKey() index.Key { return index.Key{BucketID: r.BucketID, Name: r.Key} }
@@ -54,9 +56,9 @@ func (r *outputRecord) countBytes() (byteCount int) {
 
 // AddRecord adds a referenced record. Records are read fastest if they are added in the order of their extents.
 func (p *Plan) AddRecord(entry format.RecordEntry) {
-	p.records = append(p.records, &outputRecord{Owner: entry.Owner, sources: []*clusterpb.Locator{entry.Locator}})
+	p.records = append(p.records, &outputRecord{Owner: entry.Owner, sources: []*clusterpb.Locator{entry.Locator}, isEncrypted: entry.IsEncrypted})
 	p.recordBytes += uint64(entry.Locator.Length)
-	p.planBytes += estimatePlanBytes(entry)
+	p.planBytes += estimatePlanBytes(entry.Key)
 }
 
 // IsFull reports whether the plan must be executed before it takes another record. It allows a
@@ -115,6 +117,7 @@ func mergeConsecutive(records []*outputRecord, locators []*clusterpb.Locator) {
 			continue
 		}
 		previous.sources = append(previous.sources, record.sources...)
+		previous.isEncrypted = previous.isEncrypted && record.isEncrypted
 		record.sources = nil
 	}
 }
@@ -137,7 +140,7 @@ func chooseStripeLength(records []*outputRecord, geometry erasure.Geometry, limi
 	limit := format.ComputePackedPayloadLimit(geometry, limits.payloadBytes)
 	shareBytes, leastPadding := 0, math.MaxInt
 	for index, record := range records {
-		shareBytes += format.RecordEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
+		shareBytes += format.RecordEntry{Owner: record.getStoredOwner(), Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
 		switch padding := format.ComputePadding(geometry, shareBytes); {
 		case shareBytes > limit:
 			return bestCount

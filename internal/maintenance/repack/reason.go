@@ -32,7 +32,12 @@ const (
 
 // Contents describes all records of an extent, referenced or not.
 type Contents struct {
-	RecordBytes  uint64
+	RecordBytes uint64
+	// NamedGarbageBytes belong to unreferenced records that have their key beside them, and may be clear text.
+	NamedGarbageBytes uint64
+	// IsNameTable reports that the records are those of a name table, which is replaced and never moved.
+	IsNameTable bool
+
 	payloadBytes uint64
 	planBytes    int
 
@@ -42,12 +47,12 @@ type Contents struct {
 	photoCount, photoReadCount int
 }
 
-// AddRecord accounts for the extent's next record.
-func (c *Contents) AddRecord(entry format.RecordEntry) {
+// AddRecord accounts for the extent's next record, as it is stored. name is its key, also if that is in a name table.
+func (c *Contents) AddRecord(entry format.RecordEntry, name string) {
 	locator := entry.Locator
 	c.RecordBytes += uint64(locator.Length)
 	c.payloadBytes += uint64(entry.PayloadShare())
-	c.planBytes += estimatePlanBytes(entry)
+	c.planBytes += estimatePlanBytes(name)
 	if c.stripeCount == 0 || locator.StripeBlock != c.lastStripeBlock {
 		c.stripeCount++
 		c.lastStripeBlock = locator.StripeBlock
@@ -62,11 +67,13 @@ func (c *Contents) AddRecord(entry format.RecordEntry) {
 func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Contents, limits Limits) clusterpb.RepackReason {
 	settings := clusterMap.Settings()
 	switch {
+	case contents.IsNameTable:
+		return clusterpb.RepackReason_NONE
 	case IsSparse(row, settings):
 		return clusterpb.RepackReason_COMPACT
 	case cluster.NeedsReencoding(row):
 		return clusterpb.RepackReason_REENCODE
-	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.MeasuredMs):
+	case contents.NamedGarbageBytes > 0 && clusterMap.IsErasureDue(row, row.MeasuredMs):
 		return clusterpb.RepackReason_ERASE
 	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth()), limits):
 		return clusterpb.RepackReason_PACK

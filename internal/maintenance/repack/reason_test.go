@@ -131,7 +131,7 @@ func describeOutput(plan *Plan, geometry erasure.Geometry, limits Limits) (*clus
 		header, entries := format.PlanStripe(1, geometry, row.BlockCount, records)
 		row.BlockCount += header.BlockCount
 		for _, entry := range entries {
-			contents.AddRecord(entry)
+			contents.AddRecord(entry, entry.Key)
 		}
 	}
 	return row, contents

@@ -44,7 +44,7 @@ type Rewriter struct {
 	packer *packer.Packer
 	hook   fault.Hook
 
-	rewrittenBytes, rejectedOutputs prometheus.Counter
+	rewrittenBytes, nameTableBytes, rejectedOutputs prometheus.Counter
 }
 
 // NewRewriter returns a Rewriter. inputs uses drive.ClassRepack.
@@ -52,6 +52,7 @@ func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *pac
 	return &Rewriter{
 		Dependencies: runner.Dependencies, Limits: limits, reader: inputs, packer: outputs, hook: hook,
 		rewrittenBytes:  runner.NewCounter("rewritten_bytes_total", "Object bytes moved by repacking, compaction and re-encoding."),
+		nameTableBytes:  runner.NewCounter("name_table_bytes_total", "Bytes of the name tables that repacking and erasure have written."),
 		rejectedOutputs: runner.NewCounter("unverified_outputs_total", "Repacked extents that were abandoned because reading them back failed."),
 	}
 }
@@ -93,6 +94,9 @@ func (r *Rewriter) writeOutput(ctx context.Context, plan *Plan, batch *controlpb
 	if err := r.checkErasureRequest(ctx, plan); err != nil {
 		return nil, err
 	}
+	if err := r.moveNamesToTable(ctx, plan, request, output); err != nil {
+		return nil, err
+	}
 
 	written, readErr, err := r.copyRecords(ctx, plan, output)
 	if err != nil || len(written) == 0 {
@@ -128,7 +132,7 @@ func (r *Rewriter) readStripe(ctx context.Context, planned []*outputRecord) (rea
 	var entries []format.RecordEntry
 	for _, record := range planned {
 		for _, source := range record.sources {
-			entries = append(entries, format.RecordEntry{Owner: record.Owner, Locator: source})
+			entries = append(entries, format.RecordEntry{Owner: record.getStoredOwner(), Locator: source})
 		}
 	}
 	sources, failures := r.reader.ReadRecords(ctx, entries)
@@ -193,7 +197,7 @@ func verifyOutput(ctx context.Context, output *packer.Extent, written []*outputR
 
 // matches reports whether data is the concatenation of the sources, by the checksums that were stored with them.
 func (r *outputRecord) matches(owner format.Owner, data []byte) bool {
-	if owner != r.Owner || len(data) != r.countBytes() {
+	if owner != r.getStoredOwner() || len(data) != r.countBytes() {
 		return false
 	}
 	for index, source := range r.sources {

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent/nametable"
 	"github.com/tristore/tristore/internal/extent/reader"
 )
 
@@ -196,6 +197,9 @@ func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (re
 	}
 	logger := s.config.Logger.With("extent_id", row.Id)
 	for _, entry := range inspection.LostRecords {
+		if _, isUnnamed := nametable.ParseReference(entry.Owner); isUnnamed {
+			entry.Key = ""
+		}
 		bucketName := s.config.Source.Map().GetBucketName(entry.BucketID)
 		logger.Error("record is undecodable, and may be unreferenced", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID,
 			"stripe_block", entry.Locator.StripeBlock)

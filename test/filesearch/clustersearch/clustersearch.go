@@ -10,30 +10,36 @@ import (
 	"github.com/tristore/tristore/test/filesearch"
 )
 
-// FindText searches copies of all disks of cluster, so that no file changes meanwhile.
+// FindText returns the files of cluster that contain text.
 func FindText(cluster *testcluster.Cluster, text string) (paths []string, err error) {
+	err = VisitFiles(cluster, func(path string, contents []byte) {
+		if bytes.Contains(contents, []byte(text)) {
+			paths = append(paths, path)
+		}
+	})
+	return paths, err
+}
+
+// VisitFiles is filesearch.VisitFiles for copies of all disks of cluster, so that no file changes meanwhile.
+func VisitFiles(cluster *testcluster.Cluster, visit func(path string, contents []byte)) error {
 	for _, nodeIndex := range cluster.ListNodes() {
 		disks := cluster.CopyDisks(nodeIndex)
-		indexPaths, err := filesearch.FindText(disks.Index, "/", text)
-		if err != nil {
-			return nil, err
+		if err := filesearch.VisitFiles(disks.Index, "/", visit); err != nil {
+			return err
 		}
-		paths = append(paths, indexPaths...)
 		for _, filesystem := range disks.Drives {
 			for _, entry := range filesystem.ListFiles() {
 				file, err := filesystem.Open(entry.Name, drivefs.ModeReadCached)
 				if err != nil {
-					return nil, err
+					return err
 				}
 				contents := make([]byte, entry.Size)
 				if _, err := file.ReadAt(contents, 0); err != nil {
-					return nil, err
+					return err
 				}
-				if bytes.Contains(contents, []byte(text)) {
-					paths = append(paths, fmt.Sprintf("node %d: %s", nodeIndex, entry.Name))
-				}
+				visit(fmt.Sprintf("node %d: %s", nodeIndex, entry.Name), contents)
 			}
 		}
 	}
-	return paths, nil
+	return nil
 }

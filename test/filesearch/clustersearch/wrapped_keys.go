@@ -8,11 +8,12 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// ListWrappedKeys returns, for each version with a key that starts with prefix, the part of its envelope that holds the data key.
+// ListWrappedKeys returns, for each version with a key that starts with prefix, the bytes of its envelopes that hold the data keys.
 // The content of an encrypted object is in no file, so a test of erasure searches for these and for the names.
 func ListWrappedKeys(ctx context.Context, client *index.Client, bucketID uint64, prefix string) (wrappedKeys []string, err error) {
 	const (
@@ -35,7 +36,9 @@ func ListWrappedKeys(ctx context.Context, client *index.Client, bucketID uint64,
 		if !row.IsEncrypted() {
 			return nil, fmt.Errorf("a version of key %q is not encrypted", version.Key)
 		}
-		wrappedKeys = append(wrappedKeys, string(row.Envelope[wrappedKeyOffset:][:wrappedKeyLength]))
+		for _, stream := range append(row.Parts, &indexpb.ObjectPart{Envelope: row.Envelope}) {
+			wrappedKeys = append(wrappedKeys, string(stream.Envelope[wrappedKeyOffset:][:wrappedKeyLength]))
+		}
 	}
 	if len(wrappedKeys) == 0 {
 		return nil, fmt.Errorf("bucket %d has no version with the prefix %q", bucketID, prefix)

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// maxMeasuredOffsetError is how far ClockHistory.MeasuredOffsetMs may be from its present value.
+const maxMeasuredOffsetError = 250 * time.Millisecond
+
+// measuredClock carries the measured time of one term. Unlike the elapsed time, that time has no tolerance: only boot
+// clocks advance it, so no sequence of steps adds up. Retentions end by it.
+//
+// A new leader continues from the stored value, or from the later one that the nodes of two sites have carried since the
+// previous leader. The time in which fewer nodes run is lost, which can only delay the end of a retention.
+type measuredClock struct {
+	// originNs is the measured time minus stepDetector.clock, or zero if no leader has recorded a measured time.
+	originNs int64
+	// isFinal reports that originNs no longer changes. Only then is the time recorded or sent to nodes: a retention
+	// that began before a later increase would end early.
+	isFinal   bool
+	startedAt time.Time
+}
+
+func (s clockSample) extrapolateMeasuredTimeNs() int64 {
+	if s.measuredNs == 0 {
+		return 0
+	}
+	return s.measuredNs + int64(time.Since(s.receivedAt))
+}
+
+// startMeasuredClock continues from measuredNs, which may be zero. Like the next functions, it needs the mutex.
+func (s *timeSource) startMeasuredClock(measuredNs int64) {
+	s.measured = measuredClock{startedAt: time.Now()}
+	s.setMeasuredTime(measuredNs)
+}
+
+func (s *timeSource) setMeasuredTime(measuredNs int64) {
+	if measuredNs != 0 {
+		s.measured.originNs = measuredNs - s.steps.clock.ReadNs()
+	}
+}
+
+// readMeasuredNs returns zero if the measured time has not begun.
+func (s *timeSource) readMeasuredNs() int64 {
+	if s.measured.originNs == 0 {
+		return 0
+	}
+	return s.measured.originNs + s.steps.clock.ReadNs()
+}
+
+// resumeMeasuredTime adopts the measured time of the nodes, until all have reported or maxTimeRecordAge has passed.
+func (s *timeSource) resumeMeasuredTime(m *cluster.Map) {
+	currentNs := s.readMeasuredNs()
+	if s.measured.isFinal || currentNs == 0 {
+		return
+	}
+	s.setMeasuredTime(max(currentNs, chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateMeasuredTimeNs), currentNs)))
+	s.measured.isFinal = s.hasEverySample(m) || time.Since(s.measured.startedAt) >= maxTimeRecordAge
+}
+
+// isMeasuredTimeDue reports whether the clock history of m needs an update for the cluster time timeNs.
+func (s *timeSource) isMeasuredTimeDue(m *cluster.Map, timeNs int64) bool {
+	if timeNs == 0 || !m.Supports(release.MeasuredTime) {
+		return false
+	}
+	if s.readMeasuredNs() == 0 {
+		s.setMeasuredTime(timeNs)
+		s.measured.isFinal = true
+	}
+	history := m.Header.ClockHistory
+	offsetError := time.Duration(timeNs-s.readMeasuredNs()) - cluster.Duration(history.GetMeasuredOffsetMs())
+	return s.measured.isFinal && (history.GetMeasuredMs() == 0 || offsetError.Abs() > maxMeasuredOffsetError)
+}
+
+// recordMeasuredTime completes next, which replaces the clock history of m at the cluster time timeNs.
+func (s *timeSource) recordMeasuredTime(m *cluster.Map, next *clusterpb.ClockHistory, timeNs int64) {
+	next.MeasuredMs, next.MeasuredOffsetMs = m.Header.ClockHistory.GetMeasuredMs(), m.Header.ClockHistory.GetMeasuredOffsetMs()
+	if s.measured.isFinal {
+		measuredNs := s.readMeasuredNs()
+		next.MeasuredMs, next.MeasuredOffsetMs = time.Duration(measuredNs).Milliseconds(), time.Duration(timeNs-measuredNs).Milliseconds()
+	}
+}

@@ -1,0 +1,219 @@
+package correctness
+
+import (
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+func TestErasedObjectStaysErasedAfterAKeyRotationAndARecovery(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		f.putPhotos(9, photoSize)
+		f.repackRecords()
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.RotateMasterKey()
+		f.WaitUntilMasterKeyActive()
+		f.requireErasure()
+		time.Sleep(maxLostWrites)
+		if report := f.loseAndRecoverMetadata(f.ListNodes()...); len(report.DanglingKeys) > 0 {
+			t.Errorf("the dangling keys are %v, expected none", report.DanglingKeys)
+		}
+		f.releaseHold()
+		f.requireKeys(0, nil, []string{erasedPhotoKey})
+		f.requireUnrecoverable()
+		f.compactOutput("kept/0", "kept/1")
+	})
+}
+
+// failIndexArchives makes every write to the log and to the checkpoints of the index fail.
+func (f *fixture) failIndexArchives() {
+	for _, filesystem := range f.listDrives() {
+		filesystem.InjectErrors(func(operation drivefs.Operation, name string) error {
+			extentText, _, _ := strings.Cut(path.Base(name), ".")
+			extentID, _ := strconv.ParseUint(extentText, 16, 64)
+			if kind := cluster.GetExtentKind(extentID); operation == drivefs.OperationWrite && (kind == cluster.IndexLogExtent || kind == cluster.CheckpointExtent) {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+	}
+}
+
+// The recovery returns the row of an object whose name no table has any more.
+func TestRowOfAnOldRecoveryPointOutlivesItsErasedName(t *testing.T) {
+	for name, failArchives := range map[string]func(*fixture){
+		"control has the next table": (*fixture).failIndexArchives, "control has the deleted table": (*fixture).failRecoveryExtentWrites,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if strings.HasSuffix(name, "deleted table") {
+				skipUnlessAllErasureTests(t)
+			}
+			runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+				f.putPhotos(9, photoSize)
+				f.repackRecords()
+				firstTableID, content := f.waitForNameTable().Id, f.contents[erasedPhotoKey]
+				time.Sleep(maxLostWrites)
+				failArchives(f.fixture)
+				f.deleteErasedObjects()
+				f.startErasure()
+				f.waitForOutput(hasReplacedNameTable)
+				time.Sleep(maxLostWrites)
+				f.freeExtentsOfFullCluster(firstTableID)
+				if report := f.crashAndRecover(); len(report.DeletedKeys)+len(report.DanglingKeys) > 0 {
+					t.Errorf("the deleted keys are %v and the dangling ones %v, expected none", report.DeletedKeys, report.DanglingKeys)
+				}
+				f.releaseHold()
+				f.contents[erasedPhotoKey] = content
+				f.compactOutput()
+			})
+		})
+	}
+}
+
+// The returned row has no name when a later erasure replaces the table again.
+func TestSecondErasureKeepsTheDoubtAboutAnEarlierName(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		f.putPhotos(9, photoSize)
+		f.repackRecords()
+		firstTableID, content := f.waitForNameTable().Id, f.contents[erasedPhotoKey]
+		time.Sleep(maxLostWrites)
+		f.failIndexArchives()
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.waitForOutput(hasReplacedNameTable)
+		time.Sleep(maxLostWrites)
+		f.freeExtentsOfFullCluster(firstTableID)
+		f.crashAndRecover()
+		f.releaseHold()
+		output, err := f.Node(0).Control.GetExtent(t.Context(), f.outputID)
+		requireNoError(t, err)
+		f.requireSuccess(http.MethodDelete, "kept/0", "")
+		delete(f.contents, "kept/0")
+		f.startErasure()
+		f.waitForOutput(func(row *clusterpb.Extent) bool { return row.NameTableId != output.NameTableId })
+		f.contents[erasedPhotoKey] = content
+		f.compactOutput()
+	})
+}
+
+func TestRowOfAnAcceptedLossOutlivesItsErasedName(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		f.putPhotos(9, photoSize)
+		f.repackRecords()
+		f.waitForNameTable()
+		content := f.contents[erasedPhotoKey]
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.requireErasure()
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(f.ListNodes()...)
+		f.releaseHold()
+		f.contents[erasedPhotoKey] = content
+		f.compactOutput()
+	})
+}
+
+// The log lacks the relocations, the inputs are deleted, and only a second table has the names of the copies.
+func TestRecoveryFindsUnnamedAndMergedCopies(t *testing.T) {
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		f.putPhotos(9, photoSize)
+		f.putVideo("kept/video")
+		locatorCount := len(f.readRow("kept/video").Locators)
+		time.Sleep(2 * maxLostWrites)
+		f.failRecoveryExtentWrites()
+		inputIDs := f.repackRecords()
+		if actual := len(f.readRow("kept/video").Locators); actual >= locatorCount {
+			t.Fatalf("the video has %d locators after repacking, expected fewer than %d", actual, locatorCount)
+		}
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.waitForOutput(hasReplacedNameTable)
+		time.Sleep(maxLostWrites)
+		for _, row := range f.listExtents(func(row *clusterpb.Extent) bool {
+			return row.State == clusterpb.Extent_QUARANTINED && !cluster.IsRecoveryExtent(row.Id)
+		}) {
+			inputIDs = append(inputIDs, row.Id) // The first table is one of them.
+		}
+		f.freeExtentsOfFullCluster(inputIDs...)
+		f.requireReportedKeys(f.crashAndRecover(), []string{erasedPhotoKey}, nil)
+		f.requireContents(1)
+		f.releaseHold()
+		f.compactOutput("kept/0")
+	})
+}
+
+func TestRecoveryListsLostUploadsThatWereRepacked(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		time.Sleep(maxLostWrites)
+		f.failRecoveryExtentWrites()
+		f.putPhotos(9, photoSize)
+		f.freeExtentsOfFullCluster(f.repackRecords()...)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.failReads()
+		f.Start(f.ListNodes()...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		report, err := client.Recover(t.Context())
+		requireNoError(t, err)
+		objects, skippedCount, err := client.ListUnindexed(t.Context(), report.IndexPoint)
+		requireNoError(t, err)
+		isUnexpected := func(listed *recovery.UnindexedObject) bool {
+			return f.contents[listed.Key] == nil || listed.Bucket != testcluster.Bucket
+		}
+		if len(objects) != len(f.contents) || slices.ContainsFunc(objects, isUnexpected) {
+			t.Errorf("%d objects are listed and %d extents skipped, expected the %d lost uploads", len(objects), skippedCount, len(f.contents))
+		}
+	})
+}
+
+func TestUndeleteRestoresAnObjectWhoseNameTableIsReplaced(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	options := makeKeyErasureOptions()
+	options.Settings["quarantine_period"] = "1m"
+	runKeyErasureTest(t, options, func(t *testing.T, f *keyErasureFixture) {
+		f.putPhotos(9, photoSize)
+		f.repackRecords()
+		request := recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: time.Now(), ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+		time.Sleep(2 * time.Second)
+		content := f.contents[erasedPhotoKey]
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.waitForOutput(hasReplacedNameTable)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.Undelete(t.Context(), request, func(recovery.UndeletedObject) {})
+		requireNoError(t, err)
+		f.contents[erasedPhotoKey] = content
+		f.requireContents(1)
+
+		f.changeSetting("quarantine_period", "2s")
+		f.deleteErasedObjects() // Its data key also decrypts the record that stays in the output.
+		f.startErasure()
+		f.requireErasure()
+		f.compactOutput("kept/0")
+	})
+}
