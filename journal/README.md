@@ -323,6 +323,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)
 - [What needs the admin certificate](admin-certificate.md)
 - [Object Lock](object-lock.md)
+- [Small steps of the clocks ended a retention](bug-small-clock-steps-ended-retentions.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)
 - [A cluster time that never steps back](monotonic-cluster-time.md)
@@ -339,6 +340,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Deletion proofs](deletion-proofs.md)
 - [Erasure codec](erasure-codec.md)
 - [Erasure with a bound](erasure-period.md)
+- [Erasure without rewriting](name-tables.md)
 - [Failover time](failover-time.md)
 - [Final write times](final-write-times.md)
 - [The fault check on separate machines](fault-check.md)

@@ -56,9 +56,7 @@ If control does not answer, the gateway cannot tell a running retention from one
 
 An expiry uses only the record. It carries the end of the retention that its scan saw pass, so an extension after the scan always wins.
 
-What remains: the cluster treats clocks within a minute as equal, so a step below that, of most clocks or of the control leader's monotonic clock, counts as elapsed time.
-So do the first two minutes between the last record and the start of a new control leader.
-In the other direction, no node can tell an outage of control from a step, so an outage of over two minutes extends every running retention.
+The elapsed time still absorbed steps of under two minutes, so [a measured time replaced it](bug-small-clock-steps-ended-retentions.md).
 If the cluster time is ahead when a client sets a date, and is never reset, the date is reached early; nothing contradicts that time.
 
 ## Rights

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,9 @@ const (
 	// Retentions are short, so that some end during a run, and DeleteKeys needs no bypass.
 	maxRetention         = 6 * time.Second
 	defaultMaxClockError = 2 * time.Second
+	// minOutage is shorter than the restart of two sites, which also loses the time since control's last record.
+	minOutage          = time.Second
+	timeRecordInterval = 2 * time.Second
 
 	modeHeader        = "X-Amz-Object-Lock-Mode"
 	retainUntilHeader = "X-Amz-Object-Lock-Retain-Until-Date"
@@ -75,6 +79,34 @@ func (w *Workload) AllowClockError(clockError time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.maxClockError = max(w.maxClockError, defaultMaxClockError+clockError)
+}
+
+// outage is an interval in which two sites may have been down, so that it need not count toward a retention.
+type outage struct{ startMs, endMs int64 }
+
+func (w *Workload) trackOutages(method string, result response) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	nowMs := time.Now().UnixMilli()
+	if result.err != nil || result.status >= http.StatusInternalServerError {
+		w.hasFailedSinceWrite = true
+	} else if result.isSuccess() && method == http.MethodPut {
+		if w.hasFailedSinceWrite && nowMs-w.lastWriteMs >= minOutage.Milliseconds() {
+			w.outages = append(w.outages, outage{w.lastWriteMs, nowMs})
+		}
+		w.lastWriteMs, w.hasFailedSinceWrite = nowMs, false
+	}
+}
+
+// computeRetentionDelayMs returns by how much the outages before nowMs may have extended the retention of current.
+func (w *Workload) computeRetentionDelayMs(current lock, nowMs int64) (delayMs int64) {
+	earliestStartMs := current.retainUntilMs - (time.Second + maxRetention + w.maxClockError).Milliseconds()
+	for _, o := range append(slices.Clip(w.outages), outage{w.lastWriteMs, math.MaxInt64}) {
+		if o.endMs >= earliestStartMs && o.startMs < nowMs && (o.endMs != math.MaxInt64 || w.hasFailedSinceWrite) {
+			delayMs += min(o.endMs, nowMs) - o.startMs + timeRecordInterval.Milliseconds()
+		}
+	}
+	return delayMs
 }
 
 // enableObjectLock gets status 501 until an upgrade from release 0.4.0 is complete.
@@ -176,7 +208,7 @@ func (w *Workload) changeLock(key *keyHistory, description string, change lockCh
 		}
 		nowMs := endMs + w.maxClockError.Milliseconds()
 		if isRefused {
-			nowMs = startMs - w.maxClockError.Milliseconds()
+			nowMs = startMs - w.maxClockError.Milliseconds() - w.computeRetentionDelayMs(parseLock(state), startMs)
 		} else if result.end == never {
 			nowMs = math.MaxInt64
 		}

@@ -76,7 +76,11 @@ type Workload struct {
 	activeLockedKey *keyHistory
 	// maxClockError bounds the difference between the cluster time and the workload's clock.
 	maxClockError time.Duration
-	versions      map[string]version // by ETag
+	// outages are the times in which requests failed and no write succeeded. The next one can begin at lastWriteMs.
+	outages             []outage
+	lastWriteMs         int64
+	hasFailedSinceWrite bool
+	versions            map[string]version // by ETag
 	// responseCounts counts the responses by kind of request and status.
 	responseCounts map[string]int
 	violations     []error

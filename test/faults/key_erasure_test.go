@@ -98,8 +98,8 @@ func TestErasureByKeyLeavesNothingToTheMasterKey(t *testing.T) {
 		delete(versions, key)
 	}
 	c.waitUntil(convergenceTimeout, func() error {
-		if capacity := callAdmin(c, adminapi.GetStatus, adminapi.Empty{}).Capacity; capacity.GarbageBytes+capacity.QuarantinedBytes > 0 || c.sumCounter(rewrittenBytesMetric) == 0 {
-			return fmt.Errorf("the capacity is %+v, expected a complete compaction", capacity)
+		if capacity := callAdmin(c, adminapi.GetStatus, adminapi.Empty{}).Capacity; 2*capacity.GarbageBytes > capacity.LiveBytes || capacity.QuarantinedBytes > 0 || c.sumCounter(rewrittenBytesMetric) == 0 {
+			return fmt.Errorf("the capacity is %+v, expected that the sparse extents are deleted", capacity)
 		}
 		return nil
 	})
