@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/rewrite"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
@@ -34,6 +35,7 @@ func (r *Rewriter) moveNamesToTable(ctx context.Context, plan *Plan, request clu
 	tableBytes, recordBytes := output.Geometry().DataShards()*drive.BlockSize, 0
 	records := slices.DeleteFunc(slices.Clone(plan.records), func(record *outputRecord) bool { return !record.isEncrypted })
 	for _, record := range records {
+		record.unnamedOwner = format.Owner{} // An earlier output of plan may have ended before it.
 		recordBytes += record.countBytes()
 		name := nametable.Name{BucketID: record.BucketID, Key: record.Key}
 		if _, isListed := nameIndexes[name]; !isListed {
@@ -54,13 +56,13 @@ func (r *Rewriter) moveNamesToTable(ctx context.Context, plan *Plan, request clu
 	})
 }
 
-// PlanNameTableAllocation is PlanAllocation for the next name table of the extent of row.
+// PlanNameTableAllocation is rewrite.PlanAllocation for the next name table of the extent of row.
 func PlanNameTableAllocation(clusterMap *cluster.Map, row *clusterpb.Extent) (cluster.AllocationRequest, bool) {
 	geometry, isPermitted := clusterMap.FindOutage().ChooseOutputGeometry(erasure.Geometry(row.Geometry))
 	if !isPermitted {
 		return cluster.AllocationRequest{}, false
 	}
-	return PlanAllocation(clusterMap, clusterpb.RepackReason_ERASE, geometry)
+	return rewrite.PlanAllocation(clusterMap, clusterpb.RepackReason_ERASE, geometry)
 }
 
 // WriteNextNameTable writes table, whose names were found referenced after startedMs, for the extent of row.
