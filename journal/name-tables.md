@@ -53,10 +53,11 @@ In that run, a tool with all files and the master key found 12 of 12 names and w
 By calculation, a full extent's table has 0.5 MB with keys of 64 bytes. A cycle at 4 PB reads and writes 2 TB of tables, which is about 10 Mbit/s on a link for half of the cycle, and makes 25 billion lookups, as before.
 An ingest extent that repacking leaves alone is rewritten once, at its first erasure. If that is true of all, and the cluster grows by a fifth per year, it adds 1.3% per cycle.
 
-The price is a second row and a second set of files for each repacked extent, and garbage below `compaction_garbage_percent` now keeps its space. An output under eight times the size of its table keeps its keys.
+The price is a second row and a second set of files for each repacked extent, and garbage below `compaction_garbage_percent` now keeps its space. An output keeps its keys if it is under 8 times their size, or under 50 times one block in each data slot: 1.2 MB with 6+6, and 17 MB with 84+60.
 No code on the path of a PUT or GET has changed.
 
 ## Wrong guesses
 
 - A table whose output was abandoned before its first stripe seemed to go with that output. An empty extent has no record that names its table, so the table stayed until the next audit.
+- One factor of 8 for the whole table seemed enough. The padding of the table then raised 1 MB of photos from under 2.10 to 2.11 bytes per byte, and failed the test of packing.
 - A search of the raw files seemed a sufficient check. It misses a name that crosses a unit or a block, so the tool assembles the extents first.

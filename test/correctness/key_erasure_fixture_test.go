@@ -28,7 +28,7 @@ const (
 	erasedPhotoKey  = erasedKeyPrefix + "photo"
 	erasedMarker    = "ERASED-CONTENT"
 	keptMarker      = "KEPT-CONTENT"
-	photoSize       = 40_000
+	photoSize       = 160_000
 )
 
 var runsAllErasureTests = flag.Bool("erasure.full", false, "also run the longer tests of erasure by key")

@@ -27,7 +27,7 @@ func TestErasureOfOnePercentOfTheObjectsRewritesNoPhoto(t *testing.T) {
 		}
 	}
 	runKeyErasureTest(t, options, func(t *testing.T, f *keyErasureFixture) {
-		f.putPhotos(99, 160_000)
+		f.putPhotos(99, photoSize)
 		f.repackRecords()
 		f.waitForNameTable()
 		stripeCount.Store(0)
@@ -44,7 +44,7 @@ func TestErasureOfOnePercentOfTheObjectsRewritesNoPhoto(t *testing.T) {
 		}
 		f.requireContents(1)
 
-		f.compactOutput("kept/0", "kept/1", "kept/2", "kept/3", "kept/4", "kept/5")
+		f.compactOutput("kept/0", "kept/1", "kept/2", "kept/3", "kept/4", "kept/5", "kept/6", "kept/7", "kept/8")
 		f.outputID = f.getExtentID("kept/0")
 		tableID := f.waitForNameTable().Id
 		f.compactOutput()

@@ -21,9 +21,12 @@ import (
 // PointAfterNameTable follows the verification of a name table, to which nothing refers yet.
 const PointAfterNameTable fault.Point = "repack.after_name_table"
 
-// minNameTableGain is how many times the size of its table the encrypted records of an output must have. A smaller
-// output keeps its names, because its rewrite costs little more than the replacement of a table.
-const minNameTableGain = 8
+// An output keeps its names unless its encrypted records are this many times as large as those names, and as the padding
+// of a table. Otherwise a rewrite costs little more than a new table, or the table would waste more than 2% of space.
+const (
+	minRecordBytesPerNameByte    = 8
+	minRecordBytesPerPaddingByte = 50
+)
 
 // getStoredOwner returns the owner in the output's record table.
 func (r *outputRecord) getStoredOwner() format.Owner { return cmp.Or(r.unnamedOwner, r.Owner) }
@@ -32,7 +35,7 @@ func (r *outputRecord) getStoredOwner() format.Owner { return cmp.Or(r.unnamedOw
 // unnamed record exists without a table.
 func (r *Rewriter) moveNamesToTable(ctx context.Context, plan *Plan, request cluster.AllocationRequest, output *packer.Extent) error {
 	table, nameIndexes := nametable.Table{ExtentID: output.ID()}, map[nametable.Name]uint32{}
-	tableBytes, recordBytes := output.Geometry().DataShards()*drive.BlockSize, 0
+	nameBytes, recordBytes := 0, 0
 	records := slices.DeleteFunc(slices.Clone(plan.records), func(record *outputRecord) bool { return !record.isEncrypted })
 	for _, record := range records {
 		record.unnamedOwner = format.Owner{} // An earlier output of plan may have ended before it.
@@ -41,10 +44,11 @@ func (r *Rewriter) moveNamesToTable(ctx context.Context, plan *Plan, request clu
 		if _, isListed := nameIndexes[name]; !isListed {
 			nameIndexes[name] = uint32(len(table.Names))
 			table.Names = append(table.Names, name)
-			tableBytes += nametable.NameOverhead + len(name.Key)
+			nameBytes += nametable.NameOverhead + len(name.Key)
 		}
 	}
-	if recordBytes < minNameTableGain*tableBytes || !r.Source.Map().Supports(release.NameTables) {
+	minRecordBytes := max(minRecordBytesPerNameByte*nameBytes, minRecordBytesPerPaddingByte*output.Geometry().DataShards()*drive.BlockSize)
+	if recordBytes < minRecordBytes || !r.Source.Map().Supports(release.NameTables) {
 		return nil
 	}
 	return r.writeNameTable(ctx, table, plan, request, func(tableID uint64) error {
