@@ -119,6 +119,7 @@ const RewriteLeases = Release050
 
 // OverdueWork adds the overdue work in control's status.
 const OverdueWork = Release050
+
 // NameTables adds unnamed records, the extents with their names, and the fields of an extent's row for both.
 const NameTables = Release050
 
