@@ -16,7 +16,7 @@ import (
 
 // hintInterval is the shortest time between two requests to a store. It sets the rate of outbox reads and of segments,
 // and so trades their CPU time against the latency of delivery.
-const hintInterval = 200 * time.Millisecond
+const hintInterval = 250 * time.Millisecond
 
 // hintWatcher long-polls every index store for the archivers of one gateway.
 type hintWatcher struct {

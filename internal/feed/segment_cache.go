@@ -118,11 +118,18 @@ func (s *Service) startLoad(key segmentKey) *segmentLoad {
 func (s *Service) loadSegment(ctx context.Context, key segmentKey, isAbsent chan<- struct{}) (*decodedSegment, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
+	// Each attempt costs a read of the index, so the first waits until the segment can be expected.
+	previous := s.cache.find(segmentKey{key.feed, key.number - 1})
+	if now, err := s.config.WaitForTime(ctx); err == nil && previous != nil {
+		timing.Sleep(ctx, min(time.UnixMilli(previous.timeMs).Add(hintInterval+minPollInterval).Sub(now), hintInterval))
+	}
 	store, startTime := s.openStore(key.feed), time.Now()
 	stored, err := store.readSegment(ctx, key.number)
 	if errors.Is(err, object.ErrNoSuchKey) {
-		if err := store.checkRetained(ctx, key.number); err != nil {
-			return nil, err
+		if previous == nil { // Otherwise a later load notices an expiry, once previous has left the cache.
+			if err := store.checkRetained(ctx, key.number); err != nil {
+				return nil, err
+			}
 		}
 		close(isAbsent)
 	}

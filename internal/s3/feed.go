@@ -137,7 +137,8 @@ func (r *request) findFeedCursor() (cursor feed.Cursor, err error) {
 	return cursor, err
 }
 
-// listenBucketNotification is MinIO's extension. It sends a line of JSON for each batch of new events until the client disconnects.
+// listenBucketNotification is MinIO's extension. It sends a line of JSON for each batch of new events until the client disconnects,
+// or its right or its session ends.
 func (r *request) listenBucketNotification() error {
 	const defaultPingSeconds = 10
 	pingSeconds, err := parseCount("ping", r.query.Get("ping"), defaultPingSeconds)
@@ -195,6 +196,9 @@ func (r *request) streamEvents(formatter *notification.Formatter, cursor feed.Cu
 		}
 		if err := r.confirmAccess(); err != nil {
 			return err
+		}
+		if r.claims != nil && r.now().UnixMilli() >= r.claims.ExpiresMs {
+			break
 		}
 	}
 	return nil

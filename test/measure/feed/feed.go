@@ -75,7 +75,7 @@ func Main() {
 	flag.Float64Var(&o.putRatePerGateway, "rate", 400, "PUT/s per gateway")
 	flag.Float64Var(&o.sizeScale, "size-scale", 1, "factor of the object sizes")
 	flag.StringVar(&o.workload, "workload", "main", "workload of tristore bench: main or put")
-	flag.IntVar(&o.roundCount, "rounds", 3, "pairs of windows without and with the webhook")
+	flag.IntVar(&o.roundCount, "rounds", 2, "pairs of windows without and with the webhook")
 	flag.DurationVar(&o.warmUp, "warm-up", 2*time.Second, "duration of the load before each window")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of each measured load")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
@@ -91,30 +91,46 @@ func (o *options) measureRounds(ctx context.Context, c *harness.Cluster) error {
 	if _, err := adminapi.AddDestination.Call(ctx, c.NewAdminClient(), adminapi.Destination{Name: "measure", WebhookURL: server.URL}); err != nil {
 		return err
 	}
-	putRules := func(rules string) error {
-		return c.ConfigureBucket(ctx, http.MethodPut, "notification", "<NotificationConfiguration>"+rules+"</NotificationConfiguration>")
-	}
-	for range o.roundCount {
-		if _, err := o.measureWindow(ctx, c, webhook, "without a feed"); err != nil {
-			return err
+	for round := range o.roundCount {
+		windows := []func(context.Context, *harness.Cluster, *receiver) error{o.measureWithoutFeed, o.measureWithWebhook}
+		if round%2 == 1 { // That cancels a drift of the cluster's costs.
+			slices.Reverse(windows)
 		}
-		if err := putRules(rule); err != nil {
-			return err
-		}
-		putCount, err := o.measureWindow(ctx, c, webhook, "with a webhook")
-		if err != nil {
-			return err
-		}
-		timing.Sleep(ctx, o.warmUp)
-		latencies := webhook.takeLatencies()
-		if len(latencies) < max(putCount, 1) {
-			return fmt.Errorf("the webhook has %d events, expected at least %d", len(latencies), putCount)
-		}
-		log.Printf("delivery of %d events: p50 %v, p99 %v, maximum %v", len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1])
-		if err := errors.Join(putRules(""), c.ConfigureBucket(ctx, http.MethodDelete, "feed", "")); err != nil {
-			return err
+		for _, measure := range windows {
+			if err := measure(ctx, c, webhook); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+func putRules(ctx context.Context, c *harness.Cluster, rules string) error {
+	return c.ConfigureBucket(ctx, http.MethodPut, "notification", "<NotificationConfiguration>"+rules+"</NotificationConfiguration>")
+}
+
+func (o *options) measureWithoutFeed(ctx context.Context, c *harness.Cluster, webhook *receiver) error {
+	if err := errors.Join(putRules(ctx, c, ""), c.ConfigureBucket(ctx, http.MethodDelete, "feed", "")); err != nil {
+		return err
+	}
+	_, err := o.measureWindow(ctx, c, webhook, "without a feed")
+	return err
+}
+
+func (o *options) measureWithWebhook(ctx context.Context, c *harness.Cluster, webhook *receiver) error {
+	if err := putRules(ctx, c, rule); err != nil {
+		return err
+	}
+	putCount, err := o.measureWindow(ctx, c, webhook, "with a webhook")
+	if err != nil {
+		return err
+	}
+	timing.Sleep(ctx, o.warmUp)
+	latencies := webhook.takeLatencies()
+	if len(latencies) < max(putCount, 1) {
+		return fmt.Errorf("the webhook has %d events, expected at least %d", len(latencies), putCount)
+	}
+	log.Printf("delivery of %d events: p50 %v, p99 %v, maximum %v", len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1])
 	return nil
 }
 
