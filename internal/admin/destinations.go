@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
@@ -68,6 +69,12 @@ func (s *Service) buildDestinationRow(ctx context.Context, request adminapi.Dest
 		Name: request.Name, WebhookUrl: request.WebhookURL, S3Url: request.S3URL, S3Region: request.Region, S3AccessKey: request.AccessKey,
 		ReplicatesVersionDeletions: request.ReplicatesVersionDeletions,
 	}
+	if kafka := request.Kafka; kafka != nil {
+		added.Kafka = &clusterpb.KafkaTopic{Topic: kafka.Topic, UsesTls: kafka.UsesTLS, SaslMechanism: strings.ToLower(kafka.SASLMechanism), User: kafka.User}
+		for _, broker := range kafka.Brokers {
+			added.Kafka.Brokers = append(added.Kafka.Brokers, strings.TrimSpace(broker))
+		}
+	}
 	row := &clusterpb.AccessKey{
 		Id: destination.FormatRowID(request.Name), Destination: added, Secret: request.Secret, CreatedMs: s.Now().UnixMilli(),
 		Owner:     cmp.Or(request.Owner, s.Control.Map().AccessKeys[getRequester(ctx).AccessKeyID].GetOwner(), cluster.RootOwner),
@@ -85,6 +92,9 @@ func (s *Service) buildDestinationRow(ctx context.Context, request adminapi.Dest
 	}
 	if err := destination.Validate(added); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	if added.Kafka != nil && (added.Kafka.User == "") != (row.Secret == "") {
+		return nil, fmt.Errorf("%w: a Kafka destination takes a user and its password together", errInvalid)
 	}
 	if !ownerPattern.MatchString(row.Owner) {
 		return nil, fmt.Errorf("%w: owner %.64q does not match %s", errInvalid, row.Owner, ownerPattern)
@@ -119,6 +129,9 @@ func describeDestination(row *clusterpb.AccessKey) adminapi.Destination {
 	described := adminapi.Destination{
 		Name: stored.Name, Owner: row.Owner, WebhookURL: stored.WebhookUrl, S3URL: stored.S3Url, Region: stored.S3Region, AccessKey: stored.S3AccessKey,
 		ReplicatesVersionDeletions: stored.ReplicatesVersionDeletions,
+	}
+	if kafka := stored.Kafka; kafka != nil {
+		described.Kafka = &adminapi.KafkaTopic{Brokers: kafka.Brokers, Topic: kafka.Topic, UsesTLS: kafka.UsesTls, SASLMechanism: kafka.SaslMechanism, User: kafka.User}
 	}
 	if destination.GetKind(stored) == destination.KindS3 {
 		described.DeletionDelaySeconds = new(cluster.Duration(stored.DeletionDelayMs).Seconds())

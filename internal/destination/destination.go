@@ -29,6 +29,7 @@ type Kind string
 const (
 	KindWebhook Kind = "webhook"
 	KindS3      Kind = "s3"
+	KindKafka   Kind = "kafka"
 )
 
 const (
@@ -59,6 +60,9 @@ func GetKind(destination *clusterpb.Destination) Kind {
 	if destination.S3Url != "" {
 		return KindS3
 	}
+	if destination.Kafka != nil {
+		return KindKafka
+	}
 	return KindWebhook
 }
 
@@ -67,14 +71,18 @@ func Validate(destination *clusterpb.Destination) error {
 	if !namePattern.MatchString(destination.Name) {
 		return fmt.Errorf("name %.64q does not match %s", destination.Name, namePattern)
 	}
-	if (destination.WebhookUrl == "") == (destination.S3Url == "") {
-		return errors.New("expected exactly one of a webhook URL and an S3 URL")
+	hasKinds := []bool{destination.WebhookUrl != "", destination.S3Url != "", destination.Kafka != nil}
+	if len(slices.DeleteFunc(hasKinds, func(hasKind bool) bool { return !hasKind })) != 1 {
+		return errors.New("expected exactly one of a webhook URL, an S3 URL and the options of Kafka")
 	}
 	if GetKind(destination) == KindS3 {
 		return validateS3(destination)
 	}
 	if destination.S3AccessKey != "" || destination.S3Region != "" || destination.DeletionDelayMs != 0 || destination.ReplicatesVersionDeletions {
 		return errors.New("only an S3 destination takes an access key, a region and the options for deletions")
+	}
+	if destination.Kafka != nil {
+		return validateKafka(destination.Kafka)
 	}
 	_, err := parseURL(destination.WebhookUrl)
 	return err
@@ -133,7 +141,7 @@ func Find(m *cluster.Map, name, owner string) (*clusterpb.Destination, error) {
 type Destination struct {
 	*clusterpb.Destination
 	Owner string
-	// Secret is the signing secret of a webhook, or the secret key of an S3 endpoint.
+	// Secret is the signing secret of a webhook, the secret key of an S3 endpoint, or the password of a Kafka user.
 	Secret string
 	// Version changes when the destination is replaced.
 	Version uint64

@@ -144,7 +144,11 @@ func (d *delivery) openSender() error {
 		return err
 	}
 	d.closeSender()
-	d.sender, d.senderVersion = webhookSender{target, destination.NewHTTPClient(d.Dial), d.Now}, target.Version
+	if d.senderVersion = target.Version; target.Kafka != nil {
+		d.sender = newKafkaSender(target, d.Dial)
+	} else {
+		d.sender = webhookSender{target, destination.NewHTTPClient(d.Dial), d.Now}
+	}
 	return nil
 }
 

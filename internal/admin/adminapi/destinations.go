@@ -20,13 +20,24 @@ type Destination struct {
 	Region    string `json:"region,omitempty"`
 	AccessKey string `json:"access_key,omitempty"`
 	// DeletionDelaySeconds is the time between a deletion and its replication. The default is a day.
-	DeletionDelaySeconds       *float64 `json:"deletion_delay_seconds,omitempty"`
-	ReplicatesVersionDeletions bool     `json:"replicates_version_deletions,omitempty"`
-	// Secret is the secret key of an S3 endpoint, or the signing secret of a webhook. If the request for a webhook has
+	DeletionDelaySeconds       *float64    `json:"deletion_delay_seconds,omitempty"`
+	ReplicatesVersionDeletions bool        `json:"replicates_version_deletions,omitempty"`
+	Kafka                      *KafkaTopic `json:"kafka,omitempty"`
+	// Secret is the secret key of an S3 endpoint, the password of a Kafka user, or the signing secret of a webhook. If the request for a webhook has
 	// none, the response has a generated one. No other response has a secret.
 	Secret string `json:"secret,omitempty"`
 	// Replace, in a request, allows a destination with that name to exist.
 	Replace bool `json:"replace,omitempty"`
+}
+
+// KafkaTopic is the endpoint of a Kafka destination.
+type KafkaTopic struct {
+	Brokers []string `json:"brokers"`
+	Topic   string   `json:"topic"`
+	UsesTLS bool     `json:"tls,omitempty"`
+	// SASLMechanism is plain, scram-sha-256 or scram-sha-512, if User is set.
+	SASLMechanism string `json:"sasl_mechanism,omitempty"`
+	User          string `json:"user,omitempty"`
 }
 
 // DestinationList has all destinations, by name.

@@ -471,7 +471,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type ErasureReport_Kind int32
@@ -532,7 +532,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -3965,6 +3965,7 @@ type Destination struct {
 	S3AccessKey                string                 `protobuf:"bytes,5,opt,name=s3_access_key,json=s3AccessKey,proto3" json:"s3_access_key,omitempty"`
 	DeletionDelayMs            int64                  `protobuf:"varint,6,opt,name=deletion_delay_ms,json=deletionDelayMs,proto3" json:"deletion_delay_ms,omitempty"` // The time between a deletion and its replication.
 	ReplicatesVersionDeletions bool                   `protobuf:"varint,7,opt,name=replicates_version_deletions,json=replicatesVersionDeletions,proto3" json:"replicates_version_deletions,omitempty"`
+	Kafka                      *KafkaTopic            `protobuf:"bytes,150,opt,name=kafka,proto3" json:"kafka,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -4048,6 +4049,89 @@ func (x *Destination) GetReplicatesVersionDeletions() bool {
 	return false
 }
 
+func (x *Destination) GetKafka() *KafkaTopic {
+	if x != nil {
+		return x.Kafka
+	}
+	return nil
+}
+
+type KafkaTopic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Brokers       []string               `protobuf:"bytes,1,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Topic         string                 `protobuf:"bytes,2,opt,name=topic,proto3" json:"topic,omitempty"`
+	UsesTls       bool                   `protobuf:"varint,3,opt,name=uses_tls,json=usesTls,proto3" json:"uses_tls,omitempty"`
+	SaslMechanism string                 `protobuf:"bytes,4,opt,name=sasl_mechanism,json=saslMechanism,proto3" json:"sasl_mechanism,omitempty"` // With it, the secret of the destination is the password of user.
+	User          string                 `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KafkaTopic) Reset() {
+	*x = KafkaTopic{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KafkaTopic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KafkaTopic) ProtoMessage() {}
+
+func (x *KafkaTopic) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KafkaTopic.ProtoReflect.Descriptor instead.
+func (*KafkaTopic) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *KafkaTopic) GetBrokers() []string {
+	if x != nil {
+		return x.Brokers
+	}
+	return nil
+}
+
+func (x *KafkaTopic) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *KafkaTopic) GetUsesTls() bool {
+	if x != nil {
+		return x.UsesTls
+	}
+	return false
+}
+
+func (x *KafkaTopic) GetSaslMechanism() string {
+	if x != nil {
+		return x.SaslMechanism
+	}
+	return ""
+}
+
+func (x *KafkaTopic) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 type Scope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
@@ -4065,7 +4149,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4161,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4174,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Scope) GetBucket() string {
@@ -4205,7 +4289,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4301,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4314,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -4475,7 +4559,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4571,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4584,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -4528,7 +4612,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4624,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4637,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -4581,7 +4665,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4677,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4690,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -4638,7 +4722,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4734,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4747,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -4728,7 +4812,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4740,7 +4824,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4753,7 +4837,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -4898,7 +4982,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +4994,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5007,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -4986,7 +5070,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5082,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5095,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -5047,7 +5131,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5143,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5156,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -5133,7 +5217,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5229,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5242,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -5201,7 +5285,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5213,7 +5297,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5226,7 +5310,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -5630,7 +5714,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\roidc_audience\x18\x03 \x01(\tR\foidcAudience\"\\\n" +
 	"\x0eRevokedSubject\x12!\n" +
 	"\fsubject_hash\x18\x01 \x01(\x06R\vsubjectHash\x12'\n" +
-	"\x0fsession_version\x18\x02 \x01(\x04R\x0esessionVersion\"\x88\x02\n" +
+	"\x0fsession_version\x18\x02 \x01(\x04R\x0esessionVersion\"\xbd\x02\n" +
 	"\vDestination\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vwebhook_url\x18\x02 \x01(\tR\n" +
@@ -5639,7 +5723,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\ts3_region\x18\x04 \x01(\tR\bs3Region\x12\"\n" +
 	"\rs3_access_key\x18\x05 \x01(\tR\vs3AccessKey\x12*\n" +
 	"\x11deletion_delay_ms\x18\x06 \x01(\x03R\x0fdeletionDelayMs\x12@\n" +
-	"\x1creplicates_version_deletions\x18\a \x01(\bR\x1areplicatesVersionDeletions\"\xdd\x01\n" +
+	"\x1creplicates_version_deletions\x18\a \x01(\bR\x1areplicatesVersionDeletions\x123\n" +
+	"\x05kafka\x18\x96\x01 \x01(\v2\x1c.tristore.cluster.KafkaTopicR\x05kafka\"\x92\x01\n" +
+	"\n" +
+	"KafkaTopic\x12\x18\n" +
+	"\abrokers\x18\x01 \x03(\tR\abrokers\x12\x14\n" +
+	"\x05topic\x18\x02 \x01(\tR\x05topic\x12\x19\n" +
+	"\buses_tls\x18\x03 \x01(\bR\ausesTls\x12%\n" +
+	"\x0esasl_mechanism\x18\x04 \x01(\tR\rsaslMechanism\x12\x12\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\"\xdd\x01\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -5807,7 +5899,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -5853,18 +5945,19 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Role)(nil),                    // 41: tristore.cluster.Role
 	(*RevokedSubject)(nil),          // 42: tristore.cluster.RevokedSubject
 	(*Destination)(nil),             // 43: tristore.cluster.Destination
-	(*Scope)(nil),                   // 44: tristore.cluster.Scope
-	(*Extent)(nil),                  // 45: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 46: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 47: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 48: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 49: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 50: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 51: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 52: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 53: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 54: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 55: tristore.cluster.ClockStep
+	(*KafkaTopic)(nil),              // 44: tristore.cluster.KafkaTopic
+	(*Scope)(nil),                   // 45: tristore.cluster.Scope
+	(*Extent)(nil),                  // 46: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 47: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 48: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 49: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 50: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 51: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 52: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 53: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 54: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 55: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 56: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	14, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -5881,7 +5974,7 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	18, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	16, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	15, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	54, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	55, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	21, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	20, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
@@ -5906,25 +5999,26 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	7,  // 36: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
 	0,  // 37: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
 	38, // 38: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	44, // 39: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	45, // 39: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	43, // 40: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
 	41, // 41: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
 	42, // 42: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
-	8,  // 43: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 44: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	48, // 45: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	47, // 46: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	46, // 47: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	50, // 48: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	8,  // 49: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 50: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	9,  // 51: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	55, // 52: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	44, // 43: tristore.cluster.Destination.kafka:type_name -> tristore.cluster.KafkaTopic
+	8,  // 44: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 45: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	49, // 46: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	48, // 47: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	47, // 48: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	51, // 49: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	8,  // 50: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 51: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	9,  // 52: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	56, // 53: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -5941,7 +6035,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
