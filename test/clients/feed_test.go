@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
-	"github.com/tristore/tristore/test/harness"
+	"github.com/tristore/tristore/test/fixture"
 )
 
 const eventTimeout = 30 * time.Second
@@ -63,8 +63,8 @@ assert s3.get_bucket_notification_configuration(Bucket=%[2]q)["QueueConfiguratio
 `, destination, bucket)
 }
 
-func testFeedCommand(t *testing.T, cluster *harness.Cluster) {
-	w := newWorkspace(t, cluster, "TRISTORE_BUCKET=followed", "AWS_CA_BUNDLE="+cluster.CertificateFile)
+func testFeedCommand(t *testing.T, cluster *fixture.Cluster) {
+	w := newWorkspace(t, cluster, "TRISTORE_BUCKET=followed")
 	w.runBoto3(`s3.create_bucket(Bucket="followed")`)
 	w.run(cluster.Executable, "feed", "start")
 	w.runBoto3(`s3.put_object(Bucket="followed", Key="first")`)
@@ -82,7 +82,7 @@ func testFeedCommand(t *testing.T, cluster *harness.Cluster) {
 	waitForLine("NoSuchFeed")
 }
 
-func testMinioClient(t *testing.T, cluster *harness.Cluster) {
+func testMinioClient(t *testing.T, cluster *fixture.Cluster) {
 	endpoint, err := url.Parse(cluster.Endpoints[0])
 	checkError(t, err)
 	endpoint.User = url.UserPassword(cluster.AccessKey, cluster.SecretKey)
@@ -110,7 +110,7 @@ func findFreeAddress(t *testing.T) string {
 }
 
 // testThumbnailWorker runs the program of the manual, which needs Pillow.
-func testThumbnailWorker(t *testing.T, cluster *harness.Cluster) {
+func testThumbnailWorker(t *testing.T, cluster *fixture.Cluster) {
 	page, err := os.ReadFile(filepath.Join("..", "..", "docs", "feed.md"))
 	checkError(t, err)
 	worker := regexp.MustCompile("(?s)```python\n(.*?)```").FindStringSubmatch(string(page))[1]
@@ -131,11 +131,11 @@ assert PIL.Image.open(s3.get_object(Bucket="thumbnails", Key="2027/a+b é.jpg")[
 }
 
 // testKcat uses the mock broker of librdkafka, which runs in its consumer.
-func testKcat(t *testing.T, cluster *harness.Cluster) {
+func testKcat(t *testing.T, cluster *fixture.Cluster) {
 	w := newWorkspace(t, cluster)
 	waitForLine, _ := w.start("kcat", "-C", "-u", "-b", "127.0.0.1:1", "-X", "test.mock.num.brokers=1", "-X", "allow.auto.create.topics=true", "-t", "uploads", "-K", " ")
 	broker := strings.TrimPrefix(waitForLine(`replaced with 127\.0\.0\.1:\d+`), "replaced with ")
-	w.run(cluster.Executable, "admin", "--config", cluster.ConfigPath, "destinations", "add", "kcat", "--kafka", broker, "--topic", "uploads")
+	w.run(cluster.Executable, "admin", "--config", cluster.Description.ConfigPath, "destinations", "add", "kcat", "--kafka", broker, "--topic", "uploads")
 	w.runBoto3(formatNotificationCall("streamed", "kcat") + `s3.put_object(Bucket="streamed", Key="photo.jpg")`)
 	waitForLine(`^streamed/photo.jpg {"Records":.*ObjectCreated:Put`)
 }

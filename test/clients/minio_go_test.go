@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -52,8 +53,17 @@ func testMinioGo(t *testing.T, cluster devcluster.Description, transport *http.T
 		t.Fatalf("listed %d objects, expected %d", listedCount, len(files))
 	}
 
+	listenContext, stopListening := context.WithCancel(ctx)
+	events := client.ListenBucketNotification(listenContext, bucket, "", ".mp4", []string{"s3:ObjectRemoved:*", "s3:ObjectAccessed:*"})
+	time.Sleep(3 * time.Second) // The call returns before it has connected.
 	for failure := range client.RemoveObjects(ctx, bucket, client.ListObjects(ctx, bucket, minio.ListObjectsOptions{Recursive: true}), minio.RemoveObjectsOptions{}) {
 		checkError(t, failure.Err)
+	}
+	if event := <-events; len(event.Records) != 1 || event.Records[0].S3.Object.Key != "video.mp4" {
+		t.Errorf("the listener has %+v, expected the deletion of video.mp4", event)
+	}
+	stopListening()
+	for range events {
 	}
 	checkError(t, client.RemoveBucket(ctx, bucket))
 }

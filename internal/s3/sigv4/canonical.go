@@ -34,6 +34,9 @@ func appendEscaped(output []byte, text string, keepSlash bool) []byte {
 
 // canonicalRequest is the input of a request signature.
 type canonicalRequest struct {
+	// keepsValueOrder leaves the values of a repeated parameter unsorted.
+	keepsValueOrder bool
+
 	request       *http.Request
 	query         Query
 	signedHeaders string
@@ -51,7 +54,7 @@ func (c *canonicalRequest) appendTo(output []byte) []byte {
 	} else {
 		output = AppendEscapedPath(output, cmp.Or(c.request.URL.Path, "/"))
 	}
-	output = appendCanonicalQuery(append(output, '\n'), c.query)
+	output = appendCanonicalQuery(append(output, '\n'), c.query, c.keepsValueOrder)
 	output = append(output, '\n')
 	for name := range strings.SplitSeq(c.signedHeaders, ";") {
 		output = append(append(output, name...), ':')
@@ -61,7 +64,7 @@ func (c *canonicalRequest) appendTo(output []byte) []byte {
 	return append(append(output, '\n'), c.payloadHash...)
 }
 
-func appendCanonicalQuery(output []byte, query Query) []byte {
+func appendCanonicalQuery(output []byte, query Query, keepsValueOrder bool) []byte {
 	if len(query) == 0 {
 		return output
 	}
@@ -71,7 +74,10 @@ func appendCanonicalQuery(output []byte, query Query) []byte {
 			escaped = append(escaped, Parameter{escapeComponent(parameter.Name), escapeComponent(parameter.Value)})
 		}
 	}
-	slices.SortFunc(escaped, func(left, right Parameter) int {
+	slices.SortStableFunc(escaped, func(left, right Parameter) int {
+		if keepsValueOrder {
+			return strings.Compare(left.Name, right.Name)
+		}
 		return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Value, right.Value))
 	})
 	for index, parameter := range escaped {

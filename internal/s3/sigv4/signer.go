@@ -78,7 +78,7 @@ func (s *Signer) Presign(request *http.Request, lifetime time.Duration, now time
 		Parameter{"X-Amz-Expires", strconv.FormatInt(int64(lifetime/time.Second), 10)},
 		Parameter{"X-Amz-SignedHeaders", canonical.signedHeaders})
 	requestSignature := key.signRequest(timestamp, canonical.appendTo(nil))
-	request.URL.RawQuery = string(appendCanonicalQuery(nil, canonical.query)) +
+	request.URL.RawQuery = string(appendCanonicalQuery(nil, canonical.query, false)) +
 		"&X-Amz-Signature=" + hex.EncodeToString(requestSignature[:])
 	return nil
 }

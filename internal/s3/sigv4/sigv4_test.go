@@ -267,7 +267,7 @@ func TestPresignedURLMayListItsHeadersInAnyOrder(t *testing.T) {
 		{"X-Amz-Date", exampleTimestamp}, {"X-Amz-Expires", "60"}, {"X-Amz-SignedHeaders", "host;content-type"},
 	}, UnsignedPayload)
 	signature := newExampleSigner().getKey(exampleTimestamp).signRequest(exampleTimestamp, canonical.appendTo(nil))
-	request.URL.RawQuery = fmt.Sprintf("%s&X-Amz-Signature=%x", appendCanonicalQuery(nil, canonical.query), signature[:])
+	request.URL.RawQuery = fmt.Sprintf("%s&X-Amz-Signature=%x", appendCanonicalQuery(nil, canonical.query, false), signature[:])
 	if err := verifyRequest(new(Verifier), request, getExampleTime()); err != nil {
 		t.Error(err)
 	}

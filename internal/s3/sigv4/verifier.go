@@ -41,7 +41,9 @@ func (v *Verifier) Verify(authorization *Authorization, request *http.Request, q
 				return true
 			}
 		}
-		return false
+		// minio-go does not sort the event types of ListenBucketNotification, whose order has no meaning.
+		canonical.keepsValueOrder = true
+		return query.Has("events") && matches()
 	})
 }
 
