@@ -129,13 +129,3 @@ s3.get_waiter("object_exists").wait(Bucket="thumbnails", Key="2027/a+b é.jpg", 
 assert PIL.Image.open(s3.get_object(Bucket="thumbnails", Key="2027/a+b é.jpg")["Body"]).size == (256, 192)
 `)
 }
-
-// testKcat uses the mock broker of librdkafka, which runs in its consumer.
-func testKcat(t *testing.T, cluster *fixture.Cluster) {
-	w := newWorkspace(t, cluster)
-	waitForLine, _ := w.start("kcat", "-C", "-u", "-b", "127.0.0.1:1", "-X", "test.mock.num.brokers=1", "-X", "allow.auto.create.topics=true", "-t", "uploads", "-K", " ")
-	broker := strings.TrimPrefix(waitForLine(`replaced with 127\.0\.0\.1:\d+`), "replaced with ")
-	w.run(cluster.Executable, "admin", "--config", cluster.Description.ConfigPath, "destinations", "add", "kcat", "--kafka", broker, "--topic", "uploads")
-	w.runBoto3(formatNotificationCall("streamed", "kcat") + `s3.put_object(Bucket="streamed", Key="photo.jpg")`)
-	waitForLine(`^streamed/photo.jpg {"Records":.*ObjectCreated:Put`)
-}

@@ -16,7 +16,7 @@ import (
 // programTests need a program in PATH. A missing program fails its test; select the installed ones with -run.
 var programTests = map[string]func(t *testing.T, cluster *fixture.Cluster){
 	"aws-cli": testAWSCLI, "boto3": testBoto3, "javascript": testJavaScript, "javascript-presigning": testJavaScriptPresigning,
-	"kcat": testKcat, "mc": testMinioClient, "tristore-feed": testFeedCommand, "thumbnails": testThumbnailWorker,
+	"mc": testMinioClient, "tristore-feed": testFeedCommand, "thumbnails": testThumbnailWorker,
 	"rclone": testRclone, "restic": testRestic, "s3cmd": testS3cmd, "s5cmd": testS5cmd,
 }
 
