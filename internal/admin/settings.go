@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.Settings, error) {
@@ -32,6 +33,9 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		}
 		if err := checkPolicySupport(m); err != nil && header.Settings.AllowAnonymousReads {
 			return nil, err
+		}
+		if !m.Supports(release.Feeds) && header.Settings.FeedRetentionMs != m.Settings().FeedRetentionMs {
+			return nil, fmt.Errorf("%w: feed_retention needs cluster version %d, and the cluster is at %d", errRefused, release.Feeds, m.ClusterVersion())
 		}
 		withdrawsRights = withdrawsRights || m.Settings().AllowAnonymousReads && !header.Settings.AllowAnonymousReads
 		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)

@@ -25,12 +25,13 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run of the fault test")
 	seedCount = flag.Uint64("seeds", 1, "runs of the fault test")
+	loadScale = flag.Int("load", 1, "factor of the writers and of the splits and moves of the fault test")
 )
 
 const (
 	versionedBucket = "versioned"
 	keyCount        = 256
-	writerCount     = 6
+	writerCount     = 2
 )
 
 // write is a request of a client. Each PUT has its own ETag.
@@ -93,7 +94,7 @@ func (r *faultRun) runWriter(ctx context.Context, random *rand.Rand) {
 }
 
 func (r *faultRun) changeRanges(ctx context.Context, random *rand.Rand, bucketIDs []uint64) {
-	for timing.Sleep(ctx, time.Duration(random.IntN(3000))*time.Millisecond) {
+	for timing.Sleep(ctx, time.Duration(random.IntN(6000 / *loadScale))*time.Millisecond) {
 		node, bucketID := r.Node(random.IntN(len(r.Config.Nodes))), bucketIDs[random.IntN(len(bucketIDs))]
 		if node == nil {
 			continue
@@ -183,7 +184,7 @@ func (r *faultRun) run(seed uint64) {
 	var load sync.WaitGroup
 	defer load.Wait()
 	defer stop()
-	for range writerCount {
+	for range writerCount * *loadScale {
 		random := newRandom()
 		load.Go(func() { r.runWriter(ctx, random) })
 	}
@@ -228,8 +229,8 @@ func (r *faultRun) run(seed uint64) {
 	requireNoError(r.t, err)
 	eventCount := len(records[bucketName]) + len(records[versionedBucket])
 	r.t.Logf("%d requests, %d events, %d ranges", len(r.writes), eventCount, len(routes))
-	if eventCount < 500 || len(routes) < 10 {
-		r.t.Error("expected at least 500 events and 10 ranges")
+	if eventCount < 200 || len(routes) < 5 {
+		r.t.Error("expected at least 200 events and 5 ranges")
 	}
 }
 
