@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -82,9 +83,13 @@ func (r *request) getBucketFeed() error {
 		return err
 	}
 	deadline := time.Now().Add(time.Duration(min(waitSeconds, maxFeedWaitSeconds)) * time.Second)
-	page := feed.Page{Next: cursor}
+	var page feed.Page
 	for {
-		if page, err = r.feeds.Read(r.ctx, r.bucket.Id, cursor, min(limit, maxFeedEvents), min(time.Until(deadline), feedPollInterval)); err != nil {
+		page, err = r.feeds.Read(r.ctx, r.bucket.Id, cursor, min(limit, maxFeedEvents), min(time.Until(deadline), feedPollInterval))
+		if errors.Is(err, feed.ErrCursorExpired) && r.query.Get("cursor") == "oldest" { // It has expired during the request.
+			return r.getBucketFeed()
+		}
+		if err != nil {
 			return err
 		}
 		if page.Next != cursor || limit == 0 || !time.Now().Before(deadline) || r.isStopping() {
