@@ -34,10 +34,7 @@ func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.Au
 }
 
 func (s *Service) runAudit(ctx context.Context) (report adminapi.AuditReport, isTruncated bool, err error) {
-	result, err := audit.RunAll(ctx, s.Index, s.Control)
-	if err == nil {
-		err = audit.Record(ctx, s.Control, result)
-	}
+	result, err := audit.Coordinator{Transport: s.Transport, Index: s.Index, Control: s.Control}.RunAll(ctx, s.Now())
 	if err != nil {
 		return report, false, err
 	}

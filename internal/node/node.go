@@ -84,6 +84,7 @@ type Node struct {
 	controlStore *worker.Supervisor[openStore[*controlserver.Server]]
 	writer       *writer.Writer
 	packer       *packer.Packer
+	runner       *maintenance.Runner
 
 	waitingNodeSurveys singleflight.Group
 	storeWitness       *drive.StoreWitness

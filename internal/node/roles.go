@@ -24,10 +24,12 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/maintenance/expiry"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
 	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/maintenance/repair"
 	"github.com/tristore/tristore/internal/maintenance/scrub"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/s3"
 	"github.com/tristore/tristore/internal/systembucket"
 )
@@ -110,6 +112,7 @@ func (n *Node) startIndex() {
 		})
 	})
 	n.addCloser(n.indexStore.Close)
+	n.startRangeJobs()
 }
 
 // IndexServer returns the index store, or nil if the node lacks the role or the store has failed.
@@ -130,6 +133,29 @@ func (n *Node) upgradeLabel() {
 	}
 }
 
+// startRunner returns the runner that the roles share. It is closed with the role that calls it last.
+func (n *Node) startRunner() *maintenance.Runner {
+	if n.runner == nil {
+		n.runner = maintenance.NewRunner(maintenance.Dependencies{
+			NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
+			JobFailures: &n.jobFailures,
+		})
+	}
+	n.addCloser(n.runner.Close)
+	return n.runner
+}
+
+func (n *Node) startRangeJobs() {
+	store := rangejob.Store{Runner: n.startRunner(), GetHost: func() *replication.Host {
+		if server := n.IndexServer(); server != nil {
+			return server.Host()
+		}
+		return nil
+	}}
+	audit.Start(store, n.Transport, n.Control)
+	expiry.Start(store)
+}
+
 func (n *Node) startStorage() {
 	n.goroutines.Go(func() { n.storedDrives.Store(new(drive.ReadStoredIDs(n.environment.Drives))) })
 	n.driveService = drive.NewService(drive.Config{
@@ -142,18 +168,12 @@ func (n *Node) startStorage() {
 	repackReader := n.startReader(reader.Config{Dependencies: dependencies, Background: true, Class: drive.ClassRepack})
 	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})
 	n.packer = packer.New(dependencies, n.writerID)
-	runner := maintenance.NewRunner(maintenance.Dependencies{
-		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
-		JobFailures: &n.jobFailures,
-	})
-	n.addCloser(runner.Close)
+	runner := n.startRunner()
 	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
 	gc.Start(runner, gc.Config{
 		Drives: n.Drives, Reader: reader, Rewriter: rewriter, LeaseRewrite: n.Control.LeaseRewrite, Hook: n.environment.Hook,
 		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,
 	})
-	audit.Start(runner, n.Control)
-	expiry.Start(runner)
 	scrubber := scrub.Start(scrub.Config{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Drives: n.Drives, Reader: reader,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,

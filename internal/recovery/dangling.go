@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -35,13 +36,15 @@ func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 	if err != nil {
 		return fmt.Errorf("compare the extent table with the drives: %w", err)
 	}
-	entries, err := audit.ListDangling(ctx, c.index, table)
+	auditor := audit.Coordinator{Transport: c.transport, Index: c.index, Control: c.control}
+	incarnation := c.control.Map().Header.RecoveryIncarnation
+	entries, err := auditor.ListDangling(ctx, incarnation, table.listOmitted())
 	if err == nil && len(entries) > 0 {
 		c.reportProgress("%d records are in deleted extents; searching for their repacked copies", len(entries))
 		if err := c.repairDanglingEntries(ctx, entries, table, report); err != nil {
 			return err
 		}
-		entries, err = audit.ListDangling(ctx, c.index, table)
+		entries, err = auditor.ListDangling(ctx, incarnation, table.listOmitted())
 	}
 	if err != nil {
 		return fmt.Errorf("audit the index: %w", err)
@@ -85,6 +88,11 @@ type filteredTable struct {
 
 func (t filteredTable) isOmitted(extentID uint64) bool {
 	return t.isDeleted[extentID] || t.isUndecided[extentID]
+}
+
+func (t filteredTable) listOmitted() []uint64 {
+	extentIDs := slices.AppendSeq(slices.Collect(maps.Keys(t.isDeleted)), maps.Keys(t.isUndecided))
+	return slices.DeleteFunc(extentIDs, func(extentID uint64) bool { return !t.isOmitted(extentID) })
 }
 
 // classifyExtent records whether row may be deleted. Of the listed slots of its group, those in present have its file.

@@ -111,6 +111,9 @@ const BackgroundOrder = Release050
 // SpanLookups adds the spans of index lookups and of range listings, and listings without idle followers.
 const SpanLookups = Release050
 
+// RangeJobs adds the completed passes that ranges store, the method index.Audit, and the request for an audit in the header.
+const RangeJobs = Release050
+
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 

@@ -896,10 +896,11 @@ type Header struct {
 	// The nodes that deletions_suspended_reason names.
 	ContradictedNodes []uint32 `protobuf:"varint,12,rep,packed,name=contradicted_nodes,json=contradictedNodes,proto3" json:"contradicted_nodes,omitempty"`
 	// The release.Version whose commands and formats nodes may use. It only rises. Zero stands for the baseline.
-	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// For each share of the index ranges, the time up to which every due audit is complete.
-	AuditedUntilMs  []int64            `protobuf:"varint,30,rep,packed,name=audited_until_ms,json=auditedUntilMs,proto3" json:"audited_until_ms,omitempty"`
-	DanglingEntries []*DanglingEntries `protobuf:"bytes,31,rep,name=dangling_entries,json=danglingEntries,proto3" json:"dangling_entries,omitempty"` // Sorted by first_key.
+	ClusterVersion uint32  `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	AuditedUntilMs []int64 `protobuf:"varint,30,rep,packed,name=audited_until_ms,json=auditedUntilMs,proto3" json:"audited_until_ms,omitempty"` // Only release 0.4.0 uses it.
+	// The start of the audit that an administrator has requested, until that ends. It needs release.RangeJobs.
+	AuditRequestedMs int64              `protobuf:"varint,120,opt,name=audit_requested_ms,json=auditRequestedMs,proto3" json:"audit_requested_ms,omitempty"`
+	DanglingEntries  []*DanglingEntries `protobuf:"bytes,31,rep,name=dangling_entries,json=danglingEntries,proto3" json:"dangling_entries,omitempty"` // Sorted by first_key.
 	// Groups whose last checkpoint began before this time write another, whatever the period.
 	CheckpointRequestedMs int64 `protobuf:"varint,40,opt,name=checkpoint_requested_ms,json=checkpointRequestedMs,proto3" json:"checkpoint_requested_ms,omitempty"`
 	// Describes the last metadata recovery until an operator releases it. Deletions are suspended meanwhile.
@@ -1059,6 +1060,13 @@ func (x *Header) GetAuditedUntilMs() []int64 {
 		return x.AuditedUntilMs
 	}
 	return nil
+}
+
+func (x *Header) GetAuditRequestedMs() int64 {
+	if x != nil {
+		return x.AuditRequestedMs
+	}
+	return 0
 }
 
 func (x *Header) GetDanglingEntries() []*DanglingEntries {
@@ -5371,7 +5379,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tMasterKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
-	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\x92\v\n" +
+	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\xc0\v\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -5388,7 +5396,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x1adeletions_suspended_reason\x18\v \x01(\tR\x18deletionsSuspendedReason\x12-\n" +
 	"\x12contradicted_nodes\x18\f \x03(\rR\x11contradictedNodes\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12(\n" +
-	"\x10audited_until_ms\x18\x1e \x03(\x03R\x0eauditedUntilMs\x12L\n" +
+	"\x10audited_until_ms\x18\x1e \x03(\x03R\x0eauditedUntilMs\x12,\n" +
+	"\x12audit_requested_ms\x18x \x01(\x03R\x10auditRequestedMs\x12L\n" +
 	"\x10dangling_entries\x18\x1f \x03(\v2!.tristore.cluster.DanglingEntriesR\x0fdanglingEntries\x126\n" +
 	"\x17checkpoint_requested_ms\x18( \x01(\x03R\x15checkpointRequestedMs\x12#\n" +
 	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x121\n" +

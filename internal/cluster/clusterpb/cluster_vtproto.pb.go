@@ -172,6 +172,7 @@ func (m *Header) CloneVT() *Header {
 	r.TombstoneFloor = m.TombstoneFloor
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.ClusterVersion = m.ClusterVersion
+	r.AuditRequestedMs = m.AuditRequestedMs
 	r.CheckpointRequestedMs = m.CheckpointRequestedMs
 	r.RecoveryHold = m.RecoveryHold
 	r.RecoveryIncarnation = m.RecoveryIncarnation
@@ -1795,6 +1796,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.TimeEpoch != that.TimeEpoch {
+		return false
+	}
+	if this.AuditRequestedMs != that.AuditRequestedMs {
 		return false
 	}
 	if this.HasFeeds != that.HasFeeds {
@@ -4128,6 +4132,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.AuditRequestedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditRequestedMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TimeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
@@ -8416,6 +8427,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.TimeEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
 	}
+	if m.AuditRequestedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditRequestedMs))
+	}
 	if m.HasFeeds {
 		n += 3
 	}
@@ -11588,6 +11602,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditRequestedMs", wireType)
+			}
+			m.AuditRequestedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditRequestedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

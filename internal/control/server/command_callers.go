@@ -33,16 +33,22 @@ func getOperationCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers
 	case *controlpb.Command_RevokeKeys:
 		return rpc.ControlNodes
 	case *controlpb.Command_Hints:
-		return rpc.GatewayNodes | rpc.StorageNodes | rpc.ControlNodes
-	case *controlpb.Command_Update, *controlpb.Command_DeleteExtentId:
+		return rpc.GatewayNodes | rpc.StorageNodes | rpc.ControlNodes | rpc.IndexNodes
+	case *controlpb.Command_Update:
+		// The audit of an index node undoes a quarantine.
+		if row := operation.Update; row.GetState() == clusterpb.Extent_SEALED && row.GetMeasuredMs() == 0 {
+			return rpc.StorageNodes | rpc.IndexNodes
+		}
+		return rpc.StorageNodes
+	case *controlpb.Command_DeleteExtentId:
 		return rpc.StorageNodes
 	default:
 		return rpc.AdminOnly
 	}
 }
 
-// getMapChangeCallers lets gateways change buckets, index nodes record the index's creation, and
-// storage nodes record audits. Every other change needs the control role.
+// getMapChangeCallers lets gateways change buckets, and index nodes record the index's creation and
+// audits, as do the storage nodes of release 0.4.0. Every other change needs the control role.
 func getMapChangeCallers(m *cluster.Map, change *clusterpb.MapUpdate) rpc.Callers {
 	if change.EqualVT(&clusterpb.MapUpdate{Buckets: change.GetBuckets()}) {
 		return rpc.ControlNodes | rpc.GatewayNodes
@@ -67,7 +73,7 @@ func getHeaderChangeCallers(current, next *clusterpb.Header) rpc.Callers {
 	case bootstrapped.EqualVT(next):
 		return rpc.IndexNodes
 	case audited.EqualVT(next):
-		return rpc.StorageNodes
+		return rpc.IndexNodes | rpc.StorageNodes
 	default:
 		return 0
 	}

@@ -26,7 +26,7 @@ var (
 	GetLoadMethod            = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
 	PeekMethod               = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
 	WatchOutboxesMethod      = rpc.NewMethod[WatchOutboxesRequest, PendingOutboxList](350, "index.WatchOutboxes", rpc.GatewayNodes)
-	SubscribeToResultsMethod = rpc.NewMethod[ResultSubscription, FollowerResults](307, "index.SubscribeToResults", rpc.GatewayNodes|rpc.StorageNodes)
+	SubscribeToResultsMethod = rpc.NewMethod[ResultSubscription, FollowerResults](307, "index.SubscribeToResults", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes)
 )
 
 // SubscriptionPeriod is how long a ResultSubscription lasts.

@@ -159,6 +159,7 @@ const (
 	Mutation_CONFIGURE_BUCKET       Mutation_Kind = 48
 	Mutation_ADVANCE_TIME           Mutation_Kind = 49  // Raises the time floor to modified_ms. Needs release.FinalTimes.
 	Mutation_TRIM_OUTBOX            Mutation_Kind = 150 // key is the anchor of a range. Needs release.Feeds.
+	Mutation_RECORD_PASS            Mutation_Kind = 120 // row is a CompletedPass. Needs release.RangeJobs.
 	// The leader executes the last two, which are never part of a command.
 	Mutation_SPLIT Mutation_Kind = 38
 	Mutation_MOVE  Mutation_Kind = 39
@@ -192,6 +193,7 @@ var (
 		48:  "CONFIGURE_BUCKET",
 		49:  "ADVANCE_TIME",
 		150: "TRIM_OUTBOX",
+		120: "RECORD_PASS",
 		38:  "SPLIT",
 		39:  "MOVE",
 	}
@@ -221,6 +223,7 @@ var (
 		"CONFIGURE_BUCKET":       48,
 		"ADVANCE_TIME":           49,
 		"TRIM_OUTBOX":            150,
+		"RECORD_PASS":            120,
 		"SPLIT":                  38,
 		"MOVE":                   39,
 	}
@@ -3050,7 +3053,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a#internal/index/indexpb/outbox.proto\x1a!internal/index/indexpb/rows.proto\"\xcd\b\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a#internal/index/indexpb/outbox.proto\x1a!internal/index/indexpb/rows.proto\"\xde\b\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -3069,7 +3072,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
 	"time_epoch\x18* \x01(\x04R\ttimeEpoch\x12&\n" +
 	"\x0fclock_offset_ms\x18= \x01(\x12R\rclockOffsetMs\x129\n" +
-	"\x06origin\x18\x96\x01 \x01(\x0e2 .tristore.index.FeedEvent.OriginR\x06origin\"\xf1\x03\n" +
+	"\x06origin\x18\x96\x01 \x01(\x0e2 .tristore.index.FeedEvent.OriginR\x06origin\"\x82\x04\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -3097,7 +3100,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
 	"\x10CONFIGURE_BUCKET\x100\x12\x10\n" +
 	"\fADVANCE_TIME\x101\x12\x10\n" +
-	"\vTRIM_OUTBOX\x10\x96\x01\x12\t\n" +
+	"\vTRIM_OUTBOX\x10\x96\x01\x12\x0f\n" +
+	"\vRECORD_PASS\x10x\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
 	"\x04MOVE\x10'\"\xd3\n" +
 	"\n" +

@@ -155,6 +155,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	if mutation.Kind == indexpb.Mutation_RECORD_SPLIT {
 		return c.recordSplit()
 	}
+	if mutation.Kind == indexpb.Mutation_RECORD_PASS {
+		return c.recordPass(), nil
+	}
 	if mutation.Kind == indexpb.Mutation_ADVANCE_TIME {
 		c.raiseTimeFloor(mutation.ModifiedMs)
 		return indexpb.Status_OK, nil

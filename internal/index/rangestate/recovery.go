@@ -9,16 +9,11 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// IsResultRow reports whether the group-local row with localKey holds results of writers.
-func IsResultRow(localKey []byte) bool {
-	return localKey[0] == localCheckpoint || localKey[0] == localJournal
-}
-
 // IsUnarchivedRow reports whether recovery points omit the row with key: a recovery fences the retries that results
-// recognize, and ends every feed.
+// recognize, ends every feed, and repeats every pass.
 func IsUnarchivedRow(key []byte) bool {
 	if replication.IsLocalRow(key) {
-		return IsResultRow(key[1:]) || key[1] == localOutbox
+		return key[1] == localCheckpoint || key[1] == localJournal || key[1] == localOutbox || key[1] == localCompletedPass
 	}
 	return key[0] == prefixOutbox
 }

@@ -29,6 +29,7 @@ const (
 	localJournal       = 'j' // + slot
 	localVersionNumber = 'n'
 	localOutbox        = 'p' // + bucket ID
+	localCompletedPass = 'q' // + job
 	localConfiguration = 's' // + bucket ID
 	localTimeFloor     = 't'
 )

@@ -41,6 +41,8 @@ func checkEncodedMutation(mutation *indexpb.Mutation, encoded []byte) error {
 		rowType = (*indexpb.Part)(nil)
 	case indexpb.Mutation_RECORD_SPLIT:
 		rowType = (*indexpb.SplitRecord)(nil)
+	case indexpb.Mutation_RECORD_PASS:
+		rowType = (*indexpb.CompletedPass)(nil)
 	default:
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,10 +18,11 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
 )
 
 const (
-	auditPageSize              = 1000
+	auditPageSize              = 4096
 	maxConcurrentConfirmations = 256
 	// partPageSize is the number of parts read at once from an upload that is too large for a page of keys.
 	partPageSize = 100
@@ -31,8 +32,8 @@ const (
 	maxReportedEntries = 1000
 	// maxRecordedSpans bounds Header.DanglingEntries. Beyond it, their sum is a lower bound.
 	maxRecordedSpans = 64
-	// maxConcurrentRanges bounds the ranges that RunAll audits at a time.
-	maxConcurrentRanges = 8
+	// maxLocalAudits bounds the ranges that a Coordinator audits itself at a time.
+	maxLocalAudits = 8
 )
 
 // DanglingEntry is a locator that addresses no record of a live extent.
@@ -77,74 +78,22 @@ func auditSpan(ctx context.Context, indexClient *index.Client, table cluster.Ext
 	}
 }
 
-// RunAll is Run for the whole index, with several ranges at a time. The listed ranges only divide the key
-// space, so the keys of a range that is missing from the list are audited with its predecessor.
-func RunAll(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable) (Report, error) {
-	return auditIndex(ctx, indexClient, table, false)
-}
-
-// ListDangling returns all dangling entries of RunAll, in the order of their keys.
-func ListDangling(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable) ([]DanglingEntry, error) {
-	report, err := auditIndex(ctx, indexClient, table, true)
-	return report.Dangling, err
-}
-
-func auditIndex(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, listsAll bool) (Report, error) {
-	ranges, err := indexClient.ListRanges(ctx)
-	if err != nil {
-		return Report{}, fmt.Errorf("list ranges: %w", err)
-	}
-	return auditSpans(ctx, partitionKeySpace(ranges), func(ctx context.Context, span indexkey.Span) (Report, error) {
-		return auditSpan(ctx, indexClient, table, span, listsAll)
-	})
-}
-
-// partitionKeySpace divides all keys at the start keys of ranges, which are distinct and ascending.
-func partitionKeySpace(ranges []*indexpb.RangeStatus) []indexkey.Span {
-	spans := []indexkey.Span{{}}
-	for _, status := range ranges {
-		if startKey := status.Route.GetStartKey(); len(startKey) > 0 {
-			spans[len(spans)-1].End = startKey
-			spans = append(spans, indexkey.Span{Start: startKey})
-		}
-	}
-	return spans
-}
-
-// auditSpans returns the sum of the reports of spans. The first error cancels the other audits.
-func auditSpans(ctx context.Context, spans []indexkey.Span, auditSpan func(context.Context, indexkey.Span) (Report, error)) (Report, error) {
-	var total Report
-	var mutex sync.Mutex
-	audits, ctx := errgroup.WithContext(ctx)
-	audits.SetLimit(maxConcurrentRanges)
-	for _, span := range spans {
-		audits.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			report, err := auditSpan(ctx, span)
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.addReport(report)
-			return err
-		})
-	}
-	err := audits.Wait()
-	return total, err
-}
-
-// addReport adds the counts of other, and keeps the dangling entries with the lowest keys.
+// addReport adds the counts and the entries of other. Unless all are listed, it keeps those with the lowest keys.
 func (r *Report) addReport(other Report) {
 	r.KeyCount += other.KeyCount
 	r.ReferencedBytes += other.ReferencedBytes
 	r.DanglingCount += other.DanglingCount
 	r.Dangling = append(r.Dangling, other.Dangling...)
+	if r.listsAll = r.listsAll || other.listsAll; !r.listsAll && len(r.Dangling) > maxReportedEntries {
+		r.sortEntries()
+		r.Dangling = r.Dangling[:maxReportedEntries]
+	}
+}
+
+func (r *Report) sortEntries() {
 	slices.SortStableFunc(r.Dangling, func(a, b DanglingEntry) int {
 		return cmp.Or(cmp.Compare(a.BucketID, b.BucketID), cmp.Compare(a.Key, b.Key))
 	})
-	if r.listsAll = r.listsAll || other.listsAll; !r.listsAll {
-		r.Dangling = r.Dangling[:min(len(r.Dangling), maxReportedEntries)]
-	}
 }
 
 type auditPass struct {
@@ -155,6 +104,7 @@ type auditPass struct {
 }
 
 func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []byte, err error) {
+	startTime := time.Now()
 	keys, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
 		if keys, nextCursor, err = a.index.ScanReferences(ctx, cursor, auditPageSize); err != nil {
 			return nil, fmt.Errorf("scan the index from key %x: %w", cursor, err)
@@ -177,6 +127,7 @@ func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []
 			}
 		}
 	}
+	rangejob.Pace(ctx, startTime, len(keys))
 	return nextCursor, nil
 }
 

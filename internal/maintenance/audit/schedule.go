@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // HeaderModifier commits the changes, if any, that modify makes to a copy of the map's header.
@@ -20,96 +24,51 @@ type HeaderModifier interface {
 	ModifyHeader(ctx context.Context, modify func(*clusterpb.Header)) error
 }
 
-// auditor audits each range of its node's shares at a fixed phase of the audit period. The map records
-// up to which time each share is complete, so an audit that a restart interrupts or misses is made later.
+// auditor audits each range that its store leads at a fixed phase of the audit period, and on request.
 type auditor struct {
-	*maintenance.Runner
+	rangejob.Store
 	modifier        HeaderModifier
 	auditedKeys     prometheus.Counter
 	danglingEntries prometheus.Counter
+	// firstPass stands for the last pass of a range while passes cannot be stored, so that an upgrade's restarts audit nothing.
+	firstPass func() *indexpb.CompletedPass
 }
 
-// Start adds the periodic audit to runner.
-func Start(runner *maintenance.Runner, modifier HeaderModifier) {
+// Start adds the periodic audit to store, and serves the requests of a Coordinator.
+func Start(store rangejob.Store, transport *rpc.Transport, modifier HeaderModifier) {
 	a := &auditor{
-		Runner: runner, modifier: modifier,
-		auditedKeys:     runner.NewCounter("audited_keys_total", "Index keys compared with the extent table."),
-		danglingEntries: runner.NewCounter("dangling_entries_total", "Locators found to address no stored record."),
+		Store: store, modifier: modifier,
+		auditedKeys:     store.NewCounter("audited_keys_total", "Index keys compared with the extent table."),
+		danglingEntries: store.NewCounter("dangling_entries_total", "Locators found to address no stored record."),
+		firstPass:       sync.OnceValue(func() *indexpb.CompletedPass { return &indexpb.CompletedPass{StartMs: store.Clock.Now().UnixMilli()} }),
 	}
-	runner.Schedule("audit the index", a.auditOwnShares)
+	store.Start(rangejob.Job{Kind: indexpb.CompletedPass_PERIODIC_AUDIT, Task: "audit the index", NewPlanner: a.newPlanner})
+	auditMethod.Handle(transport, a.handleAudit)
 }
 
-func (a *auditor) auditOwnShares(ctx context.Context) error {
-	shares := a.ListOwnShares()
-	if len(shares) == 0 {
-		return nil
-	}
-	if len(a.Source.Map().Header.AuditedUntilMs) != maintenance.ShareCount {
-		return modifyHeader(ctx, a.modifier, func(header *clusterpb.Header) {
-			if len(header.AuditedUntilMs) != maintenance.ShareCount {
-				header.AuditedUntilMs = slices.Repeat([]int64{a.Clock.Now().UnixMilli()}, maintenance.ShareCount)
-			}
-		})
-	}
-	routes, err := maintenance.CallWithTimeout(ctx, a.Index.ListRoutes)
-	if err != nil {
-		return fmt.Errorf("list ranges: %w", err)
-	}
-	if err := checkCoverage(routes); err != nil {
-		return err
-	}
-	var failures []error
-	for share, fromMs := range a.Source.Map().Header.AuditedUntilMs {
-		if slices.Contains(shares, share) {
-			failures = append(failures, a.auditShare(ctx, share, fromMs, routes))
+func (a *auditor) newPlanner(now time.Time) rangejob.Planner {
+	clusterMap := a.Source.Map()
+	periodMs := clusterMap.Settings().AuditPeriodMs
+	return func(led rangejob.Range) (*rangejob.Pass, error) {
+		if led.LastPass == nil && !clusterMap.Supports(release.RangeJobs) {
+			led.LastPass = a.firstPass()
 		}
+		if !led.IsPeriodDue(periodMs, now) {
+			return nil, nil
+		}
+		pass := &rangejob.Pass{Run: func(ctx context.Context) error { return a.auditRange(ctx, led.Span) }}
+		if led.LastPass != nil {
+			pass.DueMs = led.LastPass.StartMs + periodMs
+		}
+		return pass, nil
 	}
-	return errors.Join(failures...)
-}
-
-// checkCoverage returns an error unless routes, which are sorted by their start keys, contain every key.
-// A range that is missing from them may be due in any share.
-func checkCoverage(routes []*indexpb.Route) error {
-	var coveredEnd []byte
-	for _, route := range routes {
-		if bytes.Compare(route.StartKey, coveredEnd) > 0 {
-			break
-		}
-		if len(route.EndKey) == 0 {
-			return nil
-		}
-		if bytes.Compare(route.EndKey, coveredEnd) > 0 {
-			coveredEnd = route.EndKey
-		}
-	}
-	return errors.New("list ranges: no reachable store has the range of some keys")
-}
-
-// auditShare audits the ranges of routes that are in share and became due after fromMs.
-func (a *auditor) auditShare(ctx context.Context, share int, fromMs int64, routes []*indexpb.Route) error {
-	toMs := a.Clock.Now().UnixMilli()
-	periodMs := a.Source.Map().Settings().AuditPeriodMs
-	var results []error
-	for _, route := range routes {
-		if rangeID := route.RangeId; maintenance.FindShare(rangeID) == share && maintenance.IsDue(rangeID, periodMs, fromMs, toMs) {
-			results = append(results, a.auditRange(ctx, route))
-		}
-	}
-	if err := errors.Join(results...); err != nil || len(results) == 0 {
-		return err
-	}
-	return modifyHeader(ctx, a.modifier, func(header *clusterpb.Header) {
-		if share < len(header.AuditedUntilMs) {
-			header.AuditedUntilMs[share] = toMs
-		}
-	})
 }
 
 // auditRange reports dangling entries by key, restores the quarantined extents that they refer to, and
 // records the entries that remain.
-func (a *auditor) auditRange(ctx context.Context, route *indexpb.Route) error {
+func (a *auditor) auditRange(ctx context.Context, span indexkey.Span) error {
 	for {
-		report, err := Run(ctx, a.Index, a.Table, route.StartKey, route.EndKey)
+		report, err := Run(ctx, a.Index, a.Table, span.Start, span.End)
 		a.auditedKeys.Add(float64(report.KeyCount))
 		a.danglingEntries.Add(float64(report.DanglingCount))
 		for _, entry := range report.Dangling {
@@ -118,26 +77,24 @@ func (a *auditor) auditRange(ctx context.Context, route *indexpb.Route) error {
 		for _, row := range report.quarantinedExtents {
 			err = errors.Join(err, a.RestoreExtent(ctx, row))
 		}
-		if err != nil {
+		if err != nil || report.DanglingCount == 0 && len(a.Source.Map().Header.DanglingEntries) == 0 {
 			return err
 		}
 		if len(report.quarantinedExtents) == 0 {
-			return Record(ctx, a.modifier, report)
+			return modifyHeader(ctx, a.modifier, report.replaceCounts)
 		}
 	}
 }
 
-// Record replaces the map's count of dangling entries among the keys of a complete audit.
-func Record(ctx context.Context, modifier HeaderModifier, report Report) error {
-	return modifyHeader(ctx, modifier, func(header *clusterpb.Header) {
-		counts := slices.DeleteFunc(header.DanglingEntries, func(entries *clusterpb.DanglingEntries) bool { return report.span.Contains(entries.FirstKey) })
-		if report.DanglingCount > 0 {
-			first := report.Dangling[0]
-			counts = append(counts, &clusterpb.DanglingEntries{FirstKey: indexkey.Encode(first.BucketID, first.Key), Count: report.DanglingCount})
-		}
-		slices.SortFunc(counts, func(a, b *clusterpb.DanglingEntries) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
-		header.DanglingEntries = counts[:min(len(counts), maxRecordedSpans)]
-	})
+// replaceCounts replaces the header's count of dangling entries among the keys of r, which is complete.
+func (r *Report) replaceCounts(header *clusterpb.Header) {
+	counts := slices.DeleteFunc(header.DanglingEntries, func(entries *clusterpb.DanglingEntries) bool { return r.span.Contains(entries.FirstKey) })
+	if r.DanglingCount > 0 {
+		first := r.Dangling[0]
+		counts = append(counts, &clusterpb.DanglingEntries{FirstKey: indexkey.Encode(first.BucketID, first.Key), Count: r.DanglingCount})
+	}
+	slices.SortFunc(counts, func(a, b *clusterpb.DanglingEntries) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
+	header.DanglingEntries = counts[:min(len(counts), maxRecordedSpans)]
 }
 
 // modifyHeader changes the map only if modify changes the header.

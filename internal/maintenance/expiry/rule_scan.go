@@ -19,14 +19,13 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
 	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
-	// A node examines at most 50,000 versions per second, so the nine shares cover 38 billion in a day.
 	versionPageSize = 8192
-	versionInterval = 20 * time.Microsecond
-	// It expires at most 1,000 per second, a quarter of what one range is expected to commit.
+	// A pass expires at most 1,000 versions per second, a quarter of what one range is expected to commit.
 	expiryBatchSize = 128
 	expiryInterval  = time.Millisecond
 )
@@ -72,10 +71,6 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 			return err
 		}
 	}
-	// Uploads are few, so the scan of the bucket's first range lists all of them.
-	if !s.span.Contains(indexkey.Encode(s.bucket.Id, "")) {
-		return nil
-	}
 	for _, prefix := range rules.ListPrefixes(lifecycle.ExpiresUploads) {
 		if err := s.scanUploads(ctx, prefix); err != nil {
 			return err
@@ -104,7 +99,7 @@ func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory
 		if err := s.commitExpirations(ctx, selectExpirations(&evaluator, page)); err != nil {
 			return err
 		}
-		timing.Sleep(ctx, time.Duration(len(page))*versionInterval-time.Since(start))
+		rangejob.Pace(ctx, start, len(page))
 	}
 	return nil
 }
@@ -123,7 +118,7 @@ func selectExpirations(evaluator *lifecycle.Evaluator, page []*indexpb.ListedVer
 
 func (s *ruleScan) scanUploads(ctx context.Context, prefix string) error {
 	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now, ClockHistory: s.clockHistory}
-	return visitUploads(ctx, s.Index, s.bucket.Id, prefix, func(page []*indexpb.ListedUpload) error {
+	return visitUploads(ctx, s.Index, indexkey.Encode(s.bucket.Id, prefix), s.span, func(page []*indexpb.ListedUpload) error {
 		var expirations []expiration
 		for _, listed := range page {
 			if rule, expiry := evaluator.EvaluateUpload(listed); rule != nil {

@@ -2,10 +2,11 @@ package expiry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/fnv"
 	"slices"
 	"time"
 
@@ -18,95 +19,100 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
 )
 
-// ruleScheduler applies lifecycle rules to the ranges of its node's shares. Everything expires at
-// midnight, so it scans a range once per day of the cluster time, and again when the rules or the
-// bounds of the range change. After a restart every range is due. Their order is random, so that
-// frequent restarts starve none.
+// ruleScheduler plans the passes of lifecycle rules. Everything expires at midnight, so a range is due once per day
+// of the cluster time, and again when the rules of its keys change.
 type ruleScheduler struct {
 	*maintenance.Runner
 	examinedVersions, expirations prometheus.Counter
-	completedScans                map[scanID]bool
 }
 
-// scanID names one day's scan of the keys that a bucket has in one range.
-type scanID struct {
-	startKey, endKey     string
-	configurationVersion uint64
-	dayMs                int64
-}
-
-func startRuleScheduler(runner *maintenance.Runner) {
+func startRuleScheduler(store rangejob.Store) {
 	s := &ruleScheduler{
-		Runner:           runner,
-		examinedVersions: runner.NewCounter("lifecycle_examined_versions_total", "Versions on which lifecycle rules were evaluated."),
-		expirations:      runner.NewCounter("lifecycle_expirations_total", "Versions, delete markers and uploads that lifecycle rules expired."),
+		Runner:           store.Runner,
+		examinedVersions: store.NewCounter("lifecycle_examined_versions_total", "Versions on which lifecycle rules were evaluated."),
+		expirations:      store.NewCounter("lifecycle_expirations_total", "Versions, delete markers and uploads that lifecycle rules expired."),
 	}
-	scheduleWithConfirmedTime(runner, "apply lifecycle rules", s.runDueScans)
+	store.Start(rangejob.Job{Kind: indexpb.CompletedPass_LIFECYCLE, Task: "apply lifecycle rules", NewPlanner: s.newPlanner})
 }
 
-func (s *ruleScheduler) runDueScans(ctx context.Context, now time.Time) error {
-	scans, err := s.listScans(ctx, now)
-	if err != nil {
-		return err
+func (s *ruleScheduler) newPlanner(now time.Time) rangejob.Planner {
+	prefixes := listRulePrefixes(s.Source.Map())
+	return func(led rangejob.Range) (*rangejob.Pass, error) {
+		buckets := findBuckets(prefixes, led.Span)
+		if len(buckets) == 0 {
+			return nil, nil
+		}
+		digest := fnv.New64a()
+		fmt.Fprint(digest, now.Truncate(lifecycle.Day).Unix())
+		configuredMs := now.UnixMilli()
+		for _, bucket := range buckets {
+			fmt.Fprintf(digest, " %d:%d", bucket.Id, bucket.ConfigurationVersion)
+			configuredMs = min(configuredMs, int64(bucket.ConfigurationVersion)) // The version is the time of the change.
+		}
+		if led.LastPass.GetInputDigest() == digest.Sum64() {
+			return nil, nil
+		}
+		pass := &rangejob.Pass{InputDigest: digest.Sum64(), Run: func(ctx context.Context) error { return s.scanBuckets(ctx, buckets, led.Span, now) }}
+		if led.LastPass != nil {
+			pass.DueMs = max(configuredMs, time.UnixMilli(led.LastPass.StartMs).Truncate(lifecycle.Day).Add(lifecycle.Day).UnixMilli())
+		}
+		return pass, nil
 	}
-	rand.Shuffle(len(scans), func(i, j int) { scans[i], scans[j] = scans[j], scans[i] })
-	dayMs := now.Truncate(lifecycle.Day).UnixMilli()
-	completedScans := make(map[scanID]bool, len(scans))
-	var firstFailure error
-	for _, scan := range scans {
-		id := scanID{string(scan.span.Start), string(scan.span.End), scan.bucket.ConfigurationVersion, dayMs}
-		if s.completedScans[id] {
-			completedScans[id] = true
+}
+
+// scanBuckets continues after a failure, so that one bucket stops no other.
+func (s *ruleScheduler) scanBuckets(ctx context.Context, buckets []*clusterpb.Bucket, span indexkey.Span, now time.Time) error {
+	var failure, obsolete error
+	for _, bucket := range buckets {
+		scan := &ruleScan{ruleScheduler: s, bucket: bucket, configuration: indexpb.NewBucketConfiguration(bucket), span: span, now: now}
+		switch err := scan.applyRules(ctx); {
+		case err == nil, errors.Is(err, index.ErrBucketDeleted):
+		case s.Source.Map().Buckets[bucket.Id].GetConfigurationVersion() != bucket.ConfigurationVersion:
+			obsolete = rangejob.ErrObsolete
+		case failure == nil:
+			failure = fmt.Errorf("apply the rules of bucket %q: %w", bucket.Name, err)
+		}
+	}
+	return cmp.Or(failure, obsolete)
+}
+
+// rulePrefix is keys to which some rule of bucket applies.
+type rulePrefix struct {
+	span   indexkey.Span
+	bucket *clusterpb.Bucket
+}
+
+// listRulePrefixes returns disjoint spans in key order. It omits a bucket whose latest configuration was not
+// acknowledged, and all while deletions are suspended.
+func listRulePrefixes(clusterMap *cluster.Map) (prefixes []rulePrefix) {
+	for _, bucket := range clusterMap.Buckets {
+		if bucket.AppliedConfigurationVersion != bucket.ConfigurationVersion || clusterMap.AreDeletionsSuspended() {
 			continue
 		}
-		err := scan.applyRules(ctx)
-		completedScans[id] = err == nil
-		if firstFailure == nil && err != nil && !s.isObsolete(scan.bucket, err) {
-			firstFailure = fmt.Errorf("apply the rules of bucket %q: %w", scan.bucket.Name, err)
+		for _, prefix := range lifecycle.Rules(bucket.LifecycleRules).ListPrefixes(func(*clusterpb.LifecycleRule) bool { return true }) {
+			prefixes = append(prefixes, rulePrefix{indexkey.PrefixSpan(indexkey.Encode(bucket.Id, prefix)), bucket})
 		}
 	}
-	s.completedScans = completedScans
-	return firstFailure
+	slices.SortFunc(prefixes, func(a, b rulePrefix) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	return prefixes
 }
 
-// isObsolete reports whether a scan failed with err because bucket was deleted or has newer rules.
-func (s *ruleScheduler) isObsolete(bucket *clusterpb.Bucket, err error) bool {
-	return errors.Is(err, index.ErrBucketDeleted) || s.Source.Map().Buckets[bucket.Id].GetConfigurationVersion() != bucket.ConfigurationVersion
-}
-
-func (s *ruleScheduler) listScans(ctx context.Context, now time.Time) ([]*ruleScan, error) {
-	shares := s.ListOwnShares()
-	buckets := listBucketsWithRules(s.Source.Map())
-	if len(shares) == 0 || len(buckets) == 0 {
-		return nil, nil
-	}
-	routes, err := maintenance.CallWithTimeout(ctx, s.Index.ListRoutes)
-	if err != nil {
-		return nil, fmt.Errorf("list ranges: %w", err)
-	}
-	routes = slices.DeleteFunc(routes, func(route *indexpb.Route) bool { return !slices.Contains(shares, maintenance.FindShare(route.RangeId)) })
-	var scans []*ruleScan
-	for _, bucket := range buckets {
-		configuration := indexpb.NewBucketConfiguration(bucket)
-		for _, route := range routes {
-			span := indexkey.BucketSpan(bucket.Id).Intersect(indexkey.Span{Start: route.StartKey, End: route.EndKey})
-			if bytes.Compare(span.Start, span.End) < 0 {
-				scans = append(scans, &ruleScan{ruleScheduler: s, bucket: bucket, configuration: configuration, span: span, now: now})
-			}
+// findBuckets returns the buckets with a rule for some key of span, in the order of their IDs.
+func findBuckets(prefixes []rulePrefix, span indexkey.Span) (buckets []*clusterpb.Bucket) {
+	first, _ := slices.BinarySearchFunc(prefixes, span.Start, func(prefix rulePrefix, key []byte) int {
+		if prefix.span.EndsAfter(key) {
+			return 1
 		}
-	}
-	return scans, nil
-}
-
-// listBucketsWithRules omits a bucket whose latest configuration was not acknowledged.
-func listBucketsWithRules(clusterMap *cluster.Map) []*clusterpb.Bucket {
-	var buckets []*clusterpb.Bucket
-	for _, bucket := range clusterMap.Buckets {
-		if len(bucket.LifecycleRules) > 0 && bucket.AppliedConfigurationVersion == bucket.ConfigurationVersion {
-			buckets = append(buckets, bucket)
+		return -1
+	})
+	for _, prefix := range prefixes[first:] {
+		if !prefix.span.Overlaps(span) {
+			break
 		}
+		buckets = append(buckets, prefix.bucket)
 	}
-	return buckets
+	return slices.Compact(buckets)
 }

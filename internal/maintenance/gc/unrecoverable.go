@@ -44,7 +44,7 @@ type indexSearcher struct {
 // acknowledged because it is decodable, and a site is lost before repair completes it. The proof then
 // needs a scan of the whole index, so one node makes one scan for all such extents of the cluster.
 func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
-	if !slices.Contains(s.ListOwnShares(), 0) {
+	if !s.IsFirstMaintainer() {
 		return nil
 	}
 	if time.Now().Before(s.pauseEndTime) {

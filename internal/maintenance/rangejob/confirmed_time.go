@@ -1,10 +1,9 @@
-package expiry
+package rangejob
 
 import (
 	"context"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -28,14 +27,4 @@ func scheduleWithConfirmedTime(runner *maintenance.Runner, task string, job func
 			return job(ctx, previousTime)
 		}
 	}))
-}
-
-// confirmDeletionsAllowed refreshes the map before each batch of deletions. Nothing corrects the time of a node that
-// control does not answer, and that node cannot learn that deletions are suspended.
-func confirmDeletionsAllowed(ctx context.Context, runner *maintenance.Runner) error {
-	clusterMap, err := maintenance.CallWithTimeout(ctx, runner.Source.RefreshMap)
-	if err == nil && clusterMap.AreDeletionsSuspended() {
-		return cluster.ErrDeletionsSuspended
-	}
-	return err
 }
