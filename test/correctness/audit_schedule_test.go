@@ -1,52 +1,159 @@
 package correctness
 
 import (
-	"slices"
+	"context"
+	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/harness"
 )
 
-func TestAuditIsNotRecordedWhileACellIsUnreachable(t *testing.T) {
+// newSeparateCellsFixture has two cells of nodes with only the index role. The keys from "m" on are in secondCell.
+func newSeparateCellsFixture(t *testing.T) (f *fixture, secondCell []int) {
+	const firstIndexOnly = 9
+	f = newFixture(t, testcluster.Options{
+		Seed: 1, NodesPerSite: 10, DrivesPerNode: 2, Settings: map[string]string{"audit_period": "10s", "collection_interval": "2s", "extent_max_age": "4s"},
+		ModifyConfig: func(file *config.Cluster) {
+			for nodeIndex := range file.Nodes {
+				member := &file.Nodes[nodeIndex]
+				member.Roles = []config.Role{config.RoleGateway, config.RoleStorage, config.RoleControl}
+				if nodeIndex >= firstIndexOnly {
+					member.Roles, member.S3Address, member.Drives = []config.Role{config.RoleIndex}, "", nil
+				}
+			}
+		},
+	})
+	time.Sleep(10 * time.Second)
+	for _, nodeID := range f.Node(0).Control.Map().Cells[2].GetNodeIds() {
+		secondCell = append(secondCell, f.findNodeIndex(nodeID))
+	}
+	key := index.Key{BucketID: f.BucketID, Name: "m"}
+	requireNoError(t, f.Node(0).Index.Split(t.Context(), []index.Key{key}))
+	requireNoError(t, f.Node(0).Index.Move(t.Context(), key, 2))
+	time.Sleep(15 * time.Second)
+	return f, secondCell
+}
+
+func (f *fixture) putDanglingRow(key string) error {
+	row := &indexpb.Object{Size: 1, Etag: make([]byte, 16), Locators: []*clusterpb.Locator{{ExtentId: cluster.ExtentID(1, 1<<40), Length: 1}}}
+	_, err := f.Node(0).Index.Put(f.t.Context(), index.Key{BucketID: f.BucketID, Name: key}, f.Node(0).Control.Map().Header.Epoch, row, index.Conditions{})
+	return err
+}
+
+func (f *fixture) countAuditedKeys(nodeIndexes ...int) float64 {
+	totals := map[string]float64{}
+	for _, nodeIndex := range nodeIndexes {
+		request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+f.Config.Nodes[nodeIndex].AdminAddress+"/metrics", nil)
+		requireNoError(f.t, err)
+		response, err := f.newHTTPClient().Do(request)
+		requireNoError(f.t, err)
+		harness.AddMetrics(totals, response.Body)
+		requireNoError(f.t, response.Body.Close())
+	}
+	return totals["tristore_gc_audited_keys_total"]
+}
+
+func TestIndexNodesAuditAndExpireWithoutTheStorageRole(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const firstIndexOnly = 9
-		f := newFixture(t, testcluster.Options{
-			Seed: 1, NodesPerSite: 10, DrivesPerNode: 2, Settings: map[string]string{"audit_period": "10s", "collection_interval": "2s"},
-			ModifyConfig: func(file *config.Cluster) {
-				for nodeIndex := range file.Nodes {
-					member := &file.Nodes[nodeIndex]
-					member.Roles = []config.Role{config.RoleGateway, config.RoleStorage, config.RoleControl}
-					if nodeIndex >= firstIndexOnly {
-						member.Roles, member.S3Address, member.Drives = []config.Role{config.RoleIndex}, "", nil
-					}
-				}
-			},
-		})
-		time.Sleep(10 * time.Second)
-		var secondCell []int
-		for _, nodeID := range f.Node(0).Control.Map().Cells[2].GetNodeIds() {
-			secondCell = append(secondCell, f.findNodeIndex(nodeID))
+		f, secondCell := newSeparateCellsFixture(t)
+		f.requireSuccess(http.MethodPut, "quarantined", "content")
+		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: "quarantined"})
+		requireNoError(t, err)
+		readExtent := func() *clusterpb.Extent {
+			rows, err := f.Node(0).Control.GetExtents(t.Context(), []uint64{row.Locators[0].ExtentId})
+			requireNoError(t, err)
+			return rows[0]
 		}
-		key := index.Key{BucketID: f.BucketID, Name: "m"}
-		requireNoError(t, f.Node(0).Index.Split(t.Context(), []index.Key{key}))
-		requireNoError(t, f.Node(0).Index.Move(t.Context(), key, 2))
-		time.Sleep(30 * time.Second)
+		requireNoError(t, f.putDanglingRow("n"))
 		f.Crash(secondCell...)
-		time.Sleep(20 * time.Second)
-		expected := f.Node(0).Control.Map().Header.AuditedUntilMs
-		time.Sleep(30 * time.Second)
-		if actual := f.Node(0).Control.Map().Header.AuditedUntilMs; !slices.Equal(actual, expected) {
-			t.Fatal("a share was recorded as audited, although it may contain the ranges of the stopped cell")
-		}
+		time.Sleep(12 * time.Second)
+		_, err = cluster.ModifyExtent(t.Context(), f.Node(0).Control, readExtent(), func(current *clusterpb.Extent) bool {
+			current.State = clusterpb.Extent_QUARANTINED
+			return true
+		})
+		requireNoError(t, err)
 		f.Start(secondCell...)
-		time.Sleep(40 * time.Second)
-		if actual := f.Node(0).Control.Map().Header.AuditedUntilMs; slices.Equal(actual, expected) {
-			t.Fatal("the audit did not resume after the cell's return")
+		time.Sleep(25 * time.Second)
+		if count, state := f.Node(0).Control.Map().CountDanglingEntries(), readExtent().State; count != 1 || state != clusterpb.Extent_SEALED {
+			t.Fatalf("the map has %d dangling entries and the referenced extent is %v, expected 1 and SEALED", count, state)
+		}
+		f.putRules("", "<Expiration><Days>1</Days></Expiration>")
+		f.runWithClocksAhead(2, f.ListNodes()...)
+		f.requireEntries("")
+	})
+}
+
+func TestRepeatedAuditReadsOnlyTheRemainingRanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const largeCount = 3000 // Their audit takes 60 ms.
+		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"audit_period": "8760h", "collection_interval": "1s"}})
+		first := f.Node(0)
+		requireNoError(t, first.Index.Split(t.Context(), []index.Key{{BucketID: f.BucketID, Name: "m"}}))
+		f.putObjects(0, "n", 5)
+		var puts errgroup.Group
+		for number := range largeCount {
+			puts.Go(func() error {
+				_, err := first.Index.Put(t.Context(), index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)}, first.Control.Map().Header.Epoch, &indexpb.Object{}, index.Conditions{})
+				return err
+			})
+		}
+		requireNoError(t, puts.Wait())
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		if report, err := (audit.Coordinator{Transport: first.Transport, Index: first.Index, Control: first.Control}).RunAll(ctx, first.Control.Now()); err == nil {
+			t.Fatalf("the audit returned %+v before its timeout", report)
+		}
+		f.Crash(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		time.Sleep(5 * time.Second)
+		for _, expectedReadCount := range []float64{largeCount, largeCount + 5} { // The second audit is a new one.
+			previousCount := f.countAuditedKeys(f.ListNodes()...)
+			report, err := callAdmin(f, 1, adminapi.Audit, adminapi.Empty{})
+			if readCount := f.countAuditedKeys(f.ListNodes()...) - previousCount; err != nil || report.KeyCount != largeCount+5 || readCount != expectedReadCount {
+				t.Fatalf("the audit read %v keys and returned %+v, %v; expected %v keys", readCount, report, err, expectedReadCount)
+			}
+		}
+	})
+}
+
+func TestAuditOfARecoveryListsMoreEntriesThanALeaderReturns(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const danglingCount = 1010
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		var puts errgroup.Group
+		for number := range danglingCount {
+			puts.Go(func() error { return f.putDanglingRow(fmt.Sprint(number)) })
+		}
+		requireNoError(t, puts.Wait())
+		f.requireSuccess(http.MethodPut, "stored", "content")
+		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: "stored"})
+		requireNoError(t, err)
+		requireNoError(t, f.Node(0).Index.Split(t.Context(), []index.Key{{BucketID: f.BucketID, Name: "s"}}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		coordinator := audit.Coordinator{Transport: f.Node(0).Transport, Index: f.Node(0).Index, Control: f.Node(0).Control}
+		for absentCount, absentIDs := range [][]uint64{nil, {row.Locators[0].ExtentId}} {
+			if entries, err := coordinator.ListDangling(ctx, 1, absentIDs); err != nil || len(entries) != danglingCount+absentCount {
+				t.Errorf("the audit listed %d entries with error %v, expected %d", len(entries), err, danglingCount+absentCount)
+			}
 		}
 	})
 }

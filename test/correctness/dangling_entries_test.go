@@ -31,11 +31,12 @@ func TestAuditListsAPageOfDanglingKeysBetweenDistantSites(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 100 * time.Millisecond})
 		keys := f.putObjects(0, "key", 200)
 		startTime := time.Now()
-		entries, err := audit.ListDangling(t.Context(), f.Node(0).Index, emptyExtentTable{})
+		report, err := audit.Run(t.Context(), f.Node(0).Index, emptyExtentTable{}, nil, nil)
+		entries := report.Dangling
 		if err != nil || len(entries) != len(keys) {
 			t.Errorf("the audit listed %d entries with error %v, expected %d", len(entries), err, len(keys))
 		}
-		// A page of 1,000 keys has a timeout of 30 s.
+		// A page of 4,096 keys has a timeout of 30 s.
 		if elapsed := time.Since(startTime); elapsed > 4*time.Second {
 			t.Errorf("the audit took %v of virtual time, expected at most 4 s", elapsed)
 		}

@@ -11,18 +11,19 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance/rangejob"
 )
 
 func TestPartitionCoversTheKeysOfUnlistedRanges(t *testing.T) {
-	buildRange := func(startKey, endKey string) *indexpb.RangeStatus {
-		return &indexpb.RangeStatus{Route: &indexpb.Route{StartKey: []byte(startKey), EndKey: []byte(endKey)}}
+	buildRoute := func(startKey, endKey string, leaderID uint32) *indexpb.Route {
+		return &indexpb.Route{StartKey: []byte(startKey), EndKey: []byte(endKey), LeaderNodeId: leaderID}
 	}
-	for expected, ranges := range map[string][]*indexpb.RangeStatus{
-		`[{"" ""}]`:                     nil,
-		`[{"" "b"} {"b" ""}]`:           {buildRange("", "b"), buildRange("b", "")},
-		`[{"" "b"} {"b" "d"} {"d" ""}]`: {buildRange("b", "c"), buildRange("d", "e")},
+	for expected, ranges := range map[string][]*indexpb.Route{
+		"map[0:[{[] []}]]":                         nil,
+		"map[1:[{[] [2]}] 2:[{[2] []}]]":           {buildRoute("", "\x02", 1), buildRoute("\x02", "", 2)},
+		"map[0:[{[] [2]}] 1:[{[2] [4]} {[4] []}]]": {buildRoute("\x02", "\x03", 1), buildRoute("\x04", "\x05", 1)},
 	} {
-		if actual := fmt.Sprintf("%q", partitionKeySpace(ranges)); actual != expected {
+		if actual := fmt.Sprintf("%v", partitionKeySpace(ranges)); actual != expected {
 			t.Errorf("the spans are %s, expected %s", actual, expected)
 		}
 	}
@@ -31,16 +32,16 @@ func TestPartitionCoversTheKeysOfUnlistedRanges(t *testing.T) {
 func TestConcurrentAuditsReportTheLowestDanglingKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const spanCount, entriesPerSpan = 20, 600
-		var spans []indexkey.Span
+		spans := map[uint32][]indexkey.Span{}
 		for bucketID := range uint64(spanCount) {
-			spans = append(spans, indexkey.BucketSpan(bucketID))
+			spans[uint32(bucketID%2)] = append(spans[uint32(bucketID%2)], indexkey.BucketSpan(bucketID))
 		}
 		running := make(chan struct{}, spanCount)
 		report, err := auditSpans(t.Context(), spans, func(_ context.Context, span indexkey.Span) (Report, error) {
 			running <- struct{}{}
 			defer func() { <-running }()
-			if len(running) > maxConcurrentRanges {
-				t.Errorf("%d audits run at once, expected at most %d", len(running), maxConcurrentRanges)
+			if len(running) > 2*rangejob.MaxConcurrentPasses {
+				t.Errorf("%d audits run at once, expected at most %d", len(running), 2*rangejob.MaxConcurrentPasses)
 			}
 			bucketID := indexkey.BucketID(span.Start)
 			time.Sleep(time.Duration(spanCount-bucketID) * time.Second)
@@ -62,7 +63,7 @@ func TestConcurrentAuditsReportTheLowestDanglingKeys(t *testing.T) {
 }
 
 func TestFailedAuditCancelsTheOthers(t *testing.T) {
-	_, err := auditSpans(t.Context(), []indexkey.Span{{End: []byte("b")}, {Start: []byte("b")}}, func(ctx context.Context, span indexkey.Span) (Report, error) {
+	_, err := auditSpans(t.Context(), map[uint32][]indexkey.Span{1: {{End: []byte("b")}, {Start: []byte("b")}}}, func(ctx context.Context, span indexkey.Span) (Report, error) {
 		if span.End == nil {
 			return Report{}, index.ErrUnavailable
 		}

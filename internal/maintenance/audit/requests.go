@@ -30,7 +30,7 @@ const (
 	maxRequestAge = 2 * rangejob.PassDeadline
 )
 
-var auditMethod = rpc.NewMethod[indexpb.AuditRequest, indexpb.AuditResponse](1200, "index.Audit", rpc.ControlNodes)
+var auditMethod = rpc.NewMethod[indexpb.AuditRequest, indexpb.AuditResponse](329, "index.Audit", rpc.ControlNodes)
 
 // Control is the client of control.
 type Control interface {

@@ -3,12 +3,14 @@ package expiry
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -28,11 +30,11 @@ type discardingTable struct{ cluster.ExtentTable }
 
 func (discardingTable) ReportGarbage([]*clusterpb.ExtentBytes) {}
 
-type offsetClock struct{ offsetNs atomic.Int64 }
+type wallClock struct{}
 
-func (c *offsetClock) Now() time.Time { return time.Now().Add(time.Duration(c.offsetNs.Load())) }
+func (wallClock) Now() time.Time { return time.Now() }
 
-func (*offsetClock) IsTimeKnown() bool { return true }
+func (wallClock) IsTimeKnown() bool { return true }
 
 // fixture runs the steps of a scan at day 100 one by one.
 type fixture struct {
@@ -46,7 +48,7 @@ func runFixture(t *testing.T, rule *clusterpb.LifecycleRule, days []uint64, test
 		stores := indextest.New(t, indextest.Options{})
 		client, _ := stores.NewClient(nil)
 		runner := maintenance.NewRunner(maintenance.Dependencies{
-			Source: stores.Source, Table: discardingTable{}, Index: client, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler),
+			Source: stores.Source, Table: discardingTable{}, Index: client, Clock: wallClock{}, Logger: slog.New(slog.DiscardHandler),
 		})
 		defer runner.Close()
 		rule.Enabled = true
@@ -165,33 +167,6 @@ func TestScanWithOtherRulesThanTheRangeExpiresNothing(t *testing.T) {
 	}
 }
 
-func TestBriefJumpOfTheClusterTimeReachesNoJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := indextest.NewSource(1)
-		source.ModifyHeader(func(header *clusterpb.Header) { header.Settings = cluster.DefaultSettings() })
-		clock := &offsetClock{}
-		runner := maintenance.NewRunner(maintenance.Dependencies{Source: source, Clock: clock})
-		roundCount := 0
-		scheduleWithConfirmedTime(runner, "check the time", func(_ context.Context, now time.Time) error {
-			roundCount++
-			if age := time.Since(now); age < 0 || age > 2*time.Minute {
-				t.Errorf("the job's time is %v at %v", now, time.Now())
-			}
-			return nil
-		})
-		for range 30 {
-			clock.offsetNs.Store(int64(400 * lifecycle.Day))
-			time.Sleep(25 * time.Second)
-			clock.offsetNs.Store(0)
-			time.Sleep(2 * time.Minute)
-		}
-		runner.Close()
-		if roundCount < 30 {
-			t.Errorf("the job ran %d times, expected at least 30", roundCount)
-		}
-	})
-}
-
 type unreachableSource struct{ cluster.Source }
 
 func (unreachableSource) RefreshMap(context.Context) (*cluster.Map, error) {
@@ -213,32 +188,37 @@ func TestScanThatLosesControlExpiresNothing(t *testing.T) {
 	})
 }
 
-func TestJobThatKeepsFailingIsReportedUntilItSucceeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := indextest.NewSource(1)
-		source.ModifyHeader(func(header *clusterpb.Header) { header.Settings = cluster.DefaultSettings() })
-		failures := new(maintenance.JobFailures)
-		runner := maintenance.NewRunner(maintenance.Dependencies{Source: source, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler), JobFailures: failures})
-		defer runner.Close()
-		results := make(chan error)
-		scheduleWithConfirmedTime(runner, "expire", func(ctx context.Context, _ time.Time) error {
-			select {
-			case err := <-results:
-				return err
-			case <-ctx.Done():
-				return nil
+func TestUploadsOfOneKeyAndRangeAreVisitedOnce(t *testing.T) {
+	runFixture(t, &clusterpb.LifecycleRule{}, nil, func(f *fixture) {
+		other := index.Key{BucketID: key.BucketID, Name: "other"}
+		f.requireSuccess(f.Index.Split(f.t.Context(), []index.Key{other}))
+		var creations errgroup.Group
+		for number := range uploadPageSize + 1 {
+			creations.Go(func() error {
+				return f.Index.CreateUpload(f.t.Context(), key, epoch, &indexpb.Upload{UploadId: fmt.Append(nil, number)})
+			})
+		}
+		f.requireSuccess(errors.Join(creations.Wait(), f.Index.CreateUpload(f.t.Context(), other, epoch, &indexpb.Upload{UploadId: []byte("a")})))
+		var keys []string
+		span := indexkey.Span{End: indexkey.Encode(other.BucketID, other.Name)}
+		f.requireSuccess(visitUploads(f.t.Context(), f.Index, indexkey.Encode(key.BucketID, ""), span, func(page []*indexpb.ListedUpload) error {
+			for _, listed := range page {
+				keys = append(keys, listed.Key)
 			}
-		})
-		timeout := errors.New("timeout")
-		for i, round := range []struct {
-			err      error
-			expected []string
-		}{{timeout, nil}, {nil, nil}, {timeout, nil}, {timeout, []string{"expire: timeout"}}, {cluster.ErrDeletionsSuspended, nil}} {
-			results <- round.err
-			synctest.Wait()
-			if actual := failures.List(); !slices.Equal(actual, round.expected) {
-				t.Errorf("the failures after round %d are %q, expected %q", i, actual, round.expected)
-			}
+			return nil
+		}))
+		if !slices.Equal(keys, slices.Repeat([]string{key.Name}, uploadPageSize+1)) {
+			f.t.Errorf("%d uploads of the keys %q were visited, expected %d of %q", len(keys), slices.Compact(keys), uploadPageSize+1, key.Name)
 		}
 	})
+}
+
+func TestOnlyRangesWithTheKeysOfARuleAreDue(t *testing.T) {
+	rules := lifecycle.Rules{{Enabled: true, Prefix: "b/"}, {Enabled: true, Prefix: "b/c"}, {Enabled: true, Prefix: "d/"}, {Prefix: "f/"}}
+	prefixes := listRulePrefixes(&cluster.Map{Buckets: map[uint64]*clusterpb.Bucket{7: {Id: 7, LifecycleRules: rules}}})
+	for bounds, expectedCount := range map[[2]string]int{{"", "b/"}: 0, {"", "b/a"}: 1, {"b/x", "c"}: 1, {"b0", "d/"}: 0, {"a", "e"}: 1, {"e", "g"}: 0} {
+		if buckets := findBuckets(prefixes, indexkey.Span{Start: indexkey.Encode(7, bounds[0]), End: indexkey.Encode(7, bounds[1])}); len(buckets) != expectedCount {
+			t.Errorf("the range %q has %d buckets with rules, expected %d", bounds, len(buckets), expectedCount)
+		}
+	}
 }

@@ -31,6 +31,7 @@ func Main() {
 	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
 	flag.TextVar(&options.MemoryLimit, "memory-limit", config.Size(2<<30), "memory of each process")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
+	rowCount := flag.Int("rows", 0, "unless zero, write this many rows into the ranges, and time the jobs that visit every key")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
 	settleTimeout := flag.Duration("settle-timeout", 5*time.Minute, "longest wait for the checkpoints and snapshots that follow the splits")
 	harness.RunMain(&options, func(ctx context.Context) error {
@@ -38,6 +39,9 @@ func Main() {
 			return fmt.Errorf("-ranges is %d, expected at least 1", *rangeCount)
 		}
 		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error {
+			if *rowCount > 0 {
+				return measurePasses(ctx, c, *rowCount, *rangeCount)
+			}
 			steps, err := prepareRanges(ctx, c, *rangeCount)
 			if err != nil {
 				return err

@@ -37,9 +37,7 @@ func prepareRanges(ctx context.Context, c *harness.Cluster, rangeCount int) ([]s
 		return nil, fmt.Errorf("create %d ranges: %w", rangeCount, err)
 	}
 	log.Printf("created %d ranges in %.0f s", rangeCount, time.Since(startTime).Seconds())
-	client, err := minio.NewCore(strings.TrimPrefix(c.Endpoints[0], "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: c.Region, Transport: &http.Transport{}, MaxRetries: 1,
-	})
+	client, err := newS3Client(c)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +50,17 @@ func prepareRanges(ctx context.Context, c *harness.Cluster, rangeCount int) ([]s
 	return listRangeSteps(c, client, rangeCount), nil
 }
 
+func newS3Client(c *harness.Cluster) (*minio.Core, error) {
+	return minio.NewCore(strings.TrimPrefix(c.Endpoints[0], "http://"), &minio.Options{
+		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: c.Region, Transport: &http.Transport{}, MaxRetries: 1,
+	})
+}
+
+func formatBoundary(rangeIndex, rangeCount int) string {
+	day := time.Date(2022, time.January, 1+rangeIndex*dayCount/rangeCount, 0, 0, 0, 0, time.UTC)
+	return fmt.Sprintf("%s/%06d", day.Format("2006/01/02"), rangeIndex)
+}
+
 // createRanges gives each cell an equal part of the days. It moves each part while that is still one range.
 func createRanges(ctx context.Context, c *harness.Cluster, rangeCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
@@ -61,8 +70,7 @@ func createRanges(ctx context.Context, c *harness.Cluster, rangeCount int) error
 	bucketID := c.Control.Map().FindBucket(bucket).GetId()
 	keys := make([]index.Key, rangeCount-1)
 	for i := range keys {
-		day := time.Date(2022, time.January, 1+i*dayCount/rangeCount, 0, 0, 0, 0, time.UTC)
-		keys[i] = index.Key{BucketID: bucketID, Name: fmt.Sprintf("%s/%06d", day.Format("2006/01/02"), i)}
+		keys[i] = index.Key{BucketID: bucketID, Name: formatBoundary(i+1, rangeCount)}
 	}
 	cells := c.Control.Map().Cells
 	var parts [][]index.Key
