@@ -15,9 +15,13 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/maintenance/audit"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/test/harness"
 )
 
@@ -97,10 +101,21 @@ func TestIndexNodesAuditAndExpireWithoutTheStorageRole(t *testing.T) {
 	})
 }
 
+func hasAuditResult(host *replication.Host, key []byte) bool {
+	status, _ := host.Lookup(key)
+	view, err := host.ReadLocal(status.Descriptor.GroupId)
+	if err != nil {
+		return false
+	}
+	defer view.Close()
+	pass, _ := rangestate.ReadCompletedPass(view, indexpb.CompletedPass_REQUESTED_AUDIT)
+	return pass != nil
+}
+
 func TestRepeatedAuditReadsOnlyTheRemainingRanges(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const largeCount = 3000 // Their audit takes 60 ms.
+		const largeCount = 10_000 // Their audit takes 200 ms.
 		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"audit_period": "8760h", "collection_interval": "1s"}})
 		first := f.Node(0)
 		requireNoError(t, first.Index.Split(t.Context(), []index.Key{{BucketID: f.BucketID, Name: "m"}}))
@@ -114,10 +129,14 @@ func TestRepeatedAuditReadsOnlyTheRemainingRanges(t *testing.T) {
 		}
 		requireNoError(t, puts.Wait())
 		time.Sleep(5 * time.Second)
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			for !hasAuditResult(first.IndexServer().Host(), indexkey.Encode(f.BucketID, "m")) && timing.Sleep(ctx, time.Millisecond) {
+			}
+		}()
 		if report, err := (audit.Coordinator{Transport: first.Transport, Index: first.Index, Control: first.Control}).RunAll(ctx, first.Control.Now()); err == nil {
-			t.Fatalf("the audit returned %+v before its timeout", report)
+			t.Fatalf("the audit returned %+v before its cancellation", report)
 		}
 		f.Crash(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
