@@ -100,8 +100,9 @@ func (c *Client) checkFutureVoters(ctx context.Context, store string, surveyed s
 	var voterSets [][]uint32
 	switch {
 	case clusterMap == unknownMap:
+		lostIndex := backuppb.IndexSpans(lost)
 		for _, newest := range surveyed.assignNewestDescriptors() {
-			if newest.Candidate != nil && slices.ContainsFunc(lost, newest.Span.Overlaps) {
+			if newest.Candidate != nil && len(lostIndex.Find(newest.Span)) > 0 {
 				voterSets = append(voterSets, newest.Candidate.VoterNodeIDs())
 			}
 		}

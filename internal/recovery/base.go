@@ -32,6 +32,9 @@ type baseReader struct {
 	forkVersion uint64
 	// cipher is nil in a Client, which reads no access key.
 	cipher *backup.SecretCipher
+	// cachedChunks belong to cachedManifest.
+	cachedManifest *backuppb.Manifest
+	cachedChunks   []*backuppb.Chunk
 	// cachedRows belong to cachedChunk, in which the next span often begins.
 	cachedChunk *backuppb.Chunk
 	cachedRows  []byte
@@ -46,7 +49,11 @@ func (r *baseReader) scanBase(ctx context.Context, base *recoverypb.Base, span r
 	if base.Checkpoint == nil {
 		return r.scanSurvivor(ctx, base, span, visit)
 	}
-	for _, chunk := range base.Checkpoint.Chunks {
+	chunks, err := r.loadChunks(ctx, base.Checkpoint)
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
 		if bytes.Compare(chunk.LastKey, span.Start) < 0 || bytes.Compare(chunk.FirstKey, span.End) >= 0 {
 			continue
 		}
@@ -69,6 +76,17 @@ func (r *baseReader) scanBase(ctx context.Context, base *recoverypb.Base, span r
 		}
 	}
 	return nil
+}
+
+func (r *baseReader) loadChunks(ctx context.Context, manifest *backuppb.Manifest) ([]*backuppb.Chunk, error) {
+	if manifest != r.cachedManifest {
+		chunks, err := backup.ReadChunks(ctx, drive.NewClient(r.transport), r.inventory, manifest)
+		if err != nil {
+			return nil, err
+		}
+		r.cachedManifest, r.cachedChunks = manifest, chunks
+	}
+	return r.cachedChunks, nil
 }
 
 func (r *baseReader) scanSurvivor(ctx context.Context, base *recoverypb.Base, span replication.Span, visit func(replication.Change) error) error {

@@ -177,9 +177,10 @@ func truncateBatch(batch *backuppb.ChangeBatch, lastPosition *backuppb.Position)
 func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, err error) {
 	manifests = slices.DeleteFunc(manifests, func(manifest *backuppb.Manifest) bool { return manifest.Digest == 0 })
 	var baseDigests []uint64
+	listed := backuppb.IndexManifests(manifests)
 	for _, base := range h.bases {
 		baseDigests = append(baseDigests, base.Digest)
-		if base.Checkpoint.GetDigest() != 0 && !slices.ContainsFunc(manifests, base.Checkpoint.EqualVT) {
+		if base.Checkpoint.GetDigest() != 0 && !slices.ContainsFunc(listed.Find(base.Span), base.Checkpoint.EqualVT) {
 			manifests = append(manifests, base.Checkpoint)
 		}
 	}
@@ -190,6 +191,7 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 	if err := h.chain.runs.markRuns(h.scratch.Database(), baseDigests); err != nil {
 		return nil, err
 	}
+	listed = backuppb.IndexManifests(manifests)
 	selected := &chainState{selections: map[*recoverypb.Base]chainSelection{}}
 	request := h.historyRequest
 	request.bases = nil
@@ -197,7 +199,7 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 	fork := &ForkError{Store: h.schema.Store}
 	var survivorErr error
 	for _, part := range divideBases(h.bases, h.chain.runs.runs) {
-		findBase := func(path *chainPath) *recoverypb.Base { return part.findBase(path, manifests) }
+		findBase := func(path *chainPath) *recoverypb.Base { return part.findBase(path, listed.Find(part.keys)) }
 		hasBase := func(path *chainPath) bool { return findBase(path) != nil || part.base.Checkpoint == nil }
 		graph := newChainGraph(part.runs)
 		path, isChosen, heads := &chainPath{head: &chainHead{}}, false, []*chainHead(nil)

@@ -151,11 +151,16 @@ func (c *Client) surveyNodes(ctx context.Context, store string, nodeIDs []uint32
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	responses := make([]*recoverypb.Survey, len(nodeIDs))
+	var mutex sync.Mutex
+	descriptors := descriptorTable{}
 	var calls sync.WaitGroup
 	for position, nodeID := range nodeIDs {
 		// The callers treat the store of a node that does not answer as unknown.
 		calls.Go(func() {
 			responses[position], _ = surveyMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, &recoverypb.SurveyRequest{Store: store})
+			mutex.Lock()
+			defer mutex.Unlock()
+			descriptors.shareDescriptors(responses[position])
 		})
 	}
 	calls.Wait()

@@ -64,8 +64,11 @@ func listVersionSpans(keys *backuppb.KeySpan) []replication.Span {
 }
 
 // visitDeletedRows calls visit once for each key that has lost rows at or after since, with those rows, newest first.
-// The history must select listVersionSpans.
+// The history must select listVersionSpans, and have since as its deletedSinceMs.
 func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit func([]deletedRow) error) error {
+	if err := h.readRewrittenRows(ctx); err != nil {
+		return err
+	}
 	if err := h.sortDeletedRows(ctx, since); err != nil {
 		return err
 	}

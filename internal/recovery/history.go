@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"slices"
 	"sort"
@@ -52,11 +53,14 @@ type history struct {
 	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
 	visitDeletion deletionVisitor
 	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
-	manifests []*backuppb.Manifest
+	manifests backuppb.SpanIndex[*backuppb.Manifest]
+	// filter is nil unless deletedSinceMs is set.
+	filter *deletionFilter
 
-	mutex     sync.Mutex // Guards the following fields while the log is read.
-	links     map[*recoverypb.Base]linkSet
-	localRows map[localRowID]localChange
+	mutex            sync.Mutex // Guards the following fields while the log is read.
+	links            map[*recoverypb.Base]linkSet
+	mergedLinkCounts map[*recoverypb.Base]int // The sizes of links after their last merge.
+	localRows        map[localRowID]localChange
 	// undecodable has the first such stripe of each extent of the log.
 	undecodable []archive.UndecodableStripe
 	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
@@ -86,7 +90,9 @@ type historyRequest struct {
 	bases []*recoverypb.Base
 	// listRowSpans selects the rows of interest.
 	listRowSpans func(*backuppb.KeySpan) []replication.Span
-	choice       historyChoice
+	// deletedSinceMs, unless it is zero, selects only the rows of versions that were deleted from that time on.
+	deletedSinceMs int64
+	choice         historyChoice
 	// nowMs is the clock of the command. A later time in the log is a future time; see chainRun.lastRawMs.
 	nowMs int64
 	// scratchDirectory is replaced, and removed afterwards.
@@ -112,6 +118,9 @@ func areChained(bases []*recoverypb.Base) bool {
 
 func newHistory(request historyRequest) *history {
 	h := &history{historyRequest: request, links: map[*recoverypb.Base]linkSet{}, localRows: map[localRowID]localChange{}}
+	if request.deletedSinceMs != 0 {
+		h.filter, h.mergedLinkCounts = &deletionFilter{sinceMs: request.deletedSinceMs, seed: maphash.MakeSeed()}, map[*recoverypb.Base]int{}
+	}
 	for _, base := range h.bases {
 		h.links[base] = linkSet{}
 		for _, span := range h.listRowSpans(base.Span) {
@@ -152,7 +161,12 @@ func (h *history) useLog(ctx context.Context, use func(*history) error) error {
 func visitExtents(ctx context.Context, inventory archive.Inventory, kind cluster.ExtentKind, visit func(context.Context, []drive.Shard) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(maxConcurrentExtents)
-	for _, extentID := range inventory.ListExtentIDs(kind) {
+	extentIDs := inventory.ListExtentIDs(kind)
+	// In the order of their allocation, consecutive links arrive close together, and can be merged.
+	slices.SortFunc(extentIDs, func(a, b uint64) int {
+		return cmp.Compare(a-cluster.ExtentID(cluster.ExtentGroupID(a), 0), b-cluster.ExtentID(cluster.ExtentGroupID(b), 0))
+	})
+	for _, extentID := range extentIDs {
 		visits.Go(func() error { return visit(ctx, inventory.Shards[extentID]) })
 	}
 	return visits.Wait()
@@ -219,6 +233,9 @@ func hasKeyChange(batch *backuppb.ChangeBatch) (isFound bool) {
 
 // addBatch adds the changes of batch to the rows that belong to both base and keys.
 func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, base *recoverypb.Base, keys *backuppb.KeySpan) error {
+	if h.filter != nil && h.filter.skipsBatch(batch) {
+		return nil
+	}
 	var changes []replication.Change
 	err := backup.VisitChanges(batch.Changes, func(change replication.Change) error {
 		changes = append(changes, change)
@@ -227,7 +244,14 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch, ba
 	keys = keys.Intersect(base.Span)
 	rowSpans := h.listRowSpans(keys)
 	var key, value []byte
+	isSelected := func(int) bool { return true }
+	if h.filter != nil {
+		isSelected = h.filter.selectChanges(batch, changes)
+	}
 	for index, change := range changes {
+		if !isSelected(index) {
+			continue
+		}
 		if replication.IsLocalRow(change.Key) {
 			h.addLocalChange(keys, batch.Position, change)
 			continue

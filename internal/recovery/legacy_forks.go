@@ -79,8 +79,8 @@ func (t leadershipTable) addCheckpoint(manifest *backuppb.Manifest) {
 	if manifest.GetLeadership() == nil {
 		return
 	}
-	for _, chunk := range manifest.Chunks {
-		t.addLeadership(manifest.Leadership, chunk.ExtentId, manifest.MapVersion)
+	for _, extentID := range manifest.ListExtentIDs() {
+		t.addLeadership(manifest.Leadership, extentID, manifest.MapVersion)
 	}
 }
 
@@ -454,6 +454,7 @@ func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoveryp
 	}
 	h.forks = h.judgeForks()
 	kept := selectManifests(slices.DeleteFunc(manifests, h.forks.isCheckpointDiscarded), h.schema.Store, h.inventory)
+	candidates := indexBases(listCheckpointBases(kept))
 	for _, base := range h.bases {
 		isInDoubt := h.forks.isSurvivorInDoubt(base, h.leaderships)
 		if !isInDoubt && (base.Checkpoint == nil || !h.forks.isCheckpointDiscarded(base.Checkpoint)) {
@@ -464,7 +465,7 @@ func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoveryp
 			bases = append(bases, &recoverypb.Base{Span: base.Span, Checkpoint: &backuppb.Manifest{}, ReplayFromMs: base.ReplayFromMs})
 			continue
 		}
-		replacements, err := assignBases([]*backuppb.KeySpan{base.Span}, listCheckpointBases(kept))
+		replacements, err := assignBases([]*backuppb.KeySpan{base.Span}, candidates.Find(base.Span))
 		if err != nil || isInDoubt && base.IsTrusted {
 			h.forks.isAmbiguous = true
 			bases = append(bases, base)

@@ -14,6 +14,9 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
+// minMergedLinkCount is the size below which undelete does not merge the links of a base.
+const minMergedLinkCount = 8
+
 // linkSet holds the links of one base. Of those that differ only in their time, it keeps the latest.
 type linkSet map[linkID]*backuppb.Link
 
@@ -23,16 +26,52 @@ type linkID struct {
 	isDurable bool
 }
 
+func (s linkSet) addLink(link *backuppb.Link, isDurable bool) {
+	id := linkID{string(link.Span.GetStart()), string(link.Span.GetEnd()), string(appendPosition(appendPosition(nil, link.Previous), link.Last)), isDurable}
+	if link.CompleteMs >= s[id].GetCompleteMs() {
+		s[id] = link
+	}
+}
+
 func (h *history) addLink(base *recoverypb.Base, link *backuppb.Link, isDurable bool) {
 	kept := &backuppb.Link{Span: link.Span, CompleteMs: cluster.DiscardFutureTime(link.CompleteMs, time.Now().UnixMilli())}
 	if link.Last.IsAfter(base.Position) { // Otherwise the base has its changes, so only its time matters.
 		kept.Previous, kept.Last = link.Previous, link.Last
 	}
-	id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last)), isDurable}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if kept.CompleteMs >= h.links[base][id].GetCompleteMs() {
-		h.links[base][id] = kept
+	h.links[base].addLink(kept, isDurable)
+	if links := h.links[base]; h.filter != nil && len(links) >= max(minMergedLinkCount, 2*h.mergedLinkCounts[base]) {
+		links.mergeLinksBefore(h.filter.sinceMs)
+		h.mergedLinkCounts[base] = len(links)
+	}
+}
+
+// mergeLinksBefore joins the consecutive links that were complete before endMs. A gap that such a link ends then seems
+// to end later, but still before endMs.
+func (s linkSet) mergeLinksBefore(endMs int64) {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s)), func(id linkID) bool {
+		return s[id].Last == nil || s[id].CompleteMs == 0 || s[id].CompleteMs >= endMs
+	})
+	slices.SortFunc(ids, func(a, b linkID) int {
+		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end), cmp.Compare(a.positions, b.positions))
+	})
+	var merged []*backuppb.Link
+	var areDurable []bool
+	for index, id := range ids {
+		link := s[id]
+		delete(s, id)
+		if index > 0 {
+			previousID, last := ids[index-1], merged[len(merged)-1]
+			if id.start == previousID.start && id.end == previousID.end && id.isDurable == previousID.isDurable && !link.Previous.IsAfter(last.Last) {
+				last.Last, last.CompleteMs = backuppb.SelectLater(last.Last, link.Last), max(last.CompleteMs, link.CompleteMs)
+				continue
+			}
+		}
+		merged, areDurable = append(merged, link), append(areDurable, id.isDurable)
+	}
+	for index, link := range merged {
+		s.addLink(link, areDurable[index])
 	}
 }
 
@@ -97,8 +136,8 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 
 // findNextCheckpointMs returns the start of the first checkpoint of keys that includes position, or zero.
 func (h *history) findNextCheckpointMs(keys *backuppb.KeySpan, position *backuppb.Position) (startMs int64) {
-	for _, manifest := range h.manifests {
-		if manifest.Span.Overlaps(keys) && !position.IsAfter(manifest.Position) {
+	for _, manifest := range h.manifests.Find(keys) {
+		if !position.IsAfter(manifest.Position) {
 			startMs = min(cmp.Or(startMs, manifest.StartMs), manifest.StartMs)
 		}
 	}
@@ -127,16 +166,16 @@ func (h *history) hasDurableChanges(base *recoverypb.Base, keys *backuppb.KeySpa
 			return true
 		}
 	}
-	return slices.ContainsFunc(h.manifests, func(manifest *backuppb.Manifest) bool {
-		return manifest.HasDurableChanges && manifest.Span.Overlaps(keys) && next.IsAfter(manifest.Position)
+	return slices.ContainsFunc(h.manifests.Find(keys), func(manifest *backuppb.Manifest) bool {
+		return manifest.HasDurableChanges && next.IsAfter(manifest.Position)
 	})
 }
 
 // findTailGapEndMs returns the end of a gap that follows the last link, and that only a checkpoint shows, or zero.
 func (h *history) findTailGapEndMs(base *recoverypb.Base, keys *backuppb.KeySpan, reached *backuppb.Position) (endMs int64) {
-	for _, manifest := range h.manifests { // Without release.Release040, an incarnation has no link until its first change.
+	for _, manifest := range h.manifests.Find(keys) { // Without release.Release040, an incarnation has no link until its first change.
 		isRecovered := replication.GetIncarnation(manifest.Position.GetGeneration()) > replication.GetIncarnation(reached.GetGeneration())
-		if isRecovered && manifest.Span.Overlaps(keys) && !h.hasDurableChanges(base, keys, manifest.Position) {
+		if isRecovered && !h.hasDurableChanges(base, keys, manifest.Position) {
 			endMs = min(cmp.Or(endMs, manifest.StartMs), manifest.StartMs)
 		}
 	}
@@ -145,7 +184,7 @@ func (h *history) findTailGapEndMs(base *recoverypb.Base, keys *backuppb.KeySpan
 
 // listDeletionGaps returns the intervals in which the log may lack changes from sinceMs on.
 func (h *history) listDeletionGaps(manifests []*backuppb.Manifest, sinceMs int64) []*backuppb.Gap {
-	h.manifests = manifests
+	h.manifests = backuppb.IndexManifests(manifests)
 	_, gaps := h.assessLog()
 	for _, gap := range gaps {
 		gap.StartMs = max(gap.StartMs, sinceMs)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/keyspan"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
@@ -50,8 +52,7 @@ func (c *Client) findLostSpans(declared declaration, store string, surveyed surv
 			continue
 		}
 		// The undecided stores can also hold a descriptor that no running store has seen.
-		holderIDs := slices.DeleteFunc(surveyed.listHolders(assignment.Span), isAbandoned)
-		mayHaveNewerGroup := len(undecidedIDs) > 0 && c.canFormQuorum(slices.Concat(undecidedIDs, holderIDs))
+		mayHaveNewerGroup := len(undecidedIDs) > 0 && c.canFormQuorum(slices.Concat(undecidedIDs, slices.DeleteFunc(surveyed.listHolders(assignment.Span), isAbandoned)))
 		if mayHaveNewerGroup || descriptor != nil && election.HasQuorum(descriptor, mayRun) {
 			return nil, fmt.Errorf("the %s stores of %s do not answer, and could still complete a quorum; "+
 				"start those nodes, with empty index directories if theirs are lost, or name those that will not return with --lost",
@@ -116,12 +117,16 @@ func (s surveys) listHolders(keys *backuppb.KeySpan) (nodeIDs []uint32) {
 	return nodeIDs
 }
 
-// listReplicas returns those of nodeID that overlap keys.
-func (s surveys) listReplicas(nodeID uint32, keys *backuppb.KeySpan) (replicas []*recoverypb.Survivor) {
-	for _, survivor := range s[nodeID].GetReplicas() {
-		if backup.GetKeySpan(survivor.GroupDescriptor).Overlaps(keys) {
-			replicas = append(replicas, survivor)
-		}
+// listReplicas returns those of nodeID that overlap keys. A store lists disjoint replicas in key order.
+func (s surveys) listReplicas(nodeID uint32, keys *backuppb.KeySpan) []*recoverypb.Survivor {
+	replicas := s[nodeID].GetReplicas()
+	getSpan := func(index int) keyspan.Span {
+		return keyspan.Span{Start: replicas[index].GroupDescriptor.StartKey, End: replicas[index].GroupDescriptor.EndKey}
 	}
-	return replicas
+	first := sort.Search(len(replicas), func(index int) bool { return getSpan(index).EndsAfter(keys.GetStart()) })
+	end := first
+	for end < len(replicas) && keys.EndsAfter(getSpan(end).Start) {
+		end++
+	}
+	return replicas[first:end]
 }

@@ -59,7 +59,7 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	}
 	err = m.decodeNext(changes.First())
 	if err == nil {
-		err = h.scanBase(ctx, base, span, m.addBaseRow)
+		err = h.scanSelectedRows(ctx, base, span, m.addBaseRow)
 	}
 	if err == nil {
 		err = m.mergeRowsBefore(span.End)

@@ -25,11 +25,27 @@ type surveys map[uint32]*recoverypb.Survey
 
 func (s surveys) isOpen(nodeID uint32) bool { return s[nodeID].GetStoreId() != 0 }
 
+// descriptorTable lets the replicas of a group share one descriptor, which is most of the memory of a survey.
+type descriptorTable map[uint64]*replication.Descriptor
+
+func (t descriptorTable) shareDescriptors(survey *recoverypb.Survey) {
+	for _, survivor := range survey.GetReplicas() {
+		if known := t[survivor.GroupDescriptor.GroupId]; known.EqualVT(survivor.GroupDescriptor) {
+			survivor.GroupDescriptor = known
+		}
+		t[survivor.GroupDescriptor.GroupId] = survivor.GroupDescriptor
+	}
+}
+
 func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Descriptor] {
 	var descriptors []*replication.Descriptor
+	isListed := map[*replication.Descriptor]bool{} // Equal descriptors are shared; see descriptorTable.
 	for _, survey := range s {
 		for _, survivor := range survey.Replicas {
-			descriptors = append(descriptors, survivor.GroupDescriptor)
+			if !isListed[survivor.GroupDescriptor] {
+				isListed[survivor.GroupDescriptor] = true
+				descriptors = append(descriptors, survivor.GroupDescriptor)
+			}
 		}
 	}
 	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
@@ -38,10 +54,10 @@ func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Desc
 
 // mapSurvivorPositions returns those of the replicas that overlap spans, by node ID and group ID.
 func (s surveys) mapSurvivorPositions(spans []*backuppb.KeySpan) map[[2]uint64]*backuppb.Position {
-	positions := map[[2]uint64]*backuppb.Position{}
+	positions, spanIndex := map[[2]uint64]*backuppb.Position{}, backuppb.IndexSpans(spans)
 	for nodeID, survey := range s {
 		for _, survivor := range survey.Replicas {
-			if slices.ContainsFunc(spans, backup.GetKeySpan(survivor.GroupDescriptor).Overlaps) {
+			if len(spanIndex.Find(backup.GetKeySpan(survivor.GroupDescriptor))) > 0 {
 				positions[[2]uint64{uint64(nodeID), survivor.GroupDescriptor.GroupId}] = survivor.Position
 			}
 		}
@@ -55,6 +71,10 @@ func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Ba
 		bases = append(bases, &recoverypb.Base{Span: manifest.Span, Position: manifest.Position, CellId: manifest.CellId, Checkpoint: manifest, Digest: manifest.Digest})
 	}
 	return bases
+}
+
+func indexBases(bases []*recoverypb.Base) backuppb.SpanIndex[*recoverypb.Base] {
+	return backuppb.NewSpanIndex(bases, (*recoverypb.Base).GetSpan)
 }
 
 // listBases returns the checkpoints and the usable survivors, newest first. A checkpoint comes from a verified
@@ -86,10 +106,10 @@ func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
 // chooseBases is assignBases, except that the keys of an abandoned replica begin from a survivor alone, unless a later
 // incarnation has replaced that replica. Any other survivor needs a witness.
 func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manifests []*backuppb.Manifest) (bases []*recoverypb.Base, err error) {
-	candidates := surveyed.listBases(manifests)
+	candidates, manifestIndex := indexBases(surveyed.listBases(manifests)), backuppb.IndexManifests(manifests)
 	for _, span := range spans {
 		var firstLoggedIncarnation uint64
-		for _, nodeID := range surveyed.listHolders(span) {
+		for nodeID := range surveyed {
 			for _, survivor := range surveyed.listReplicas(nodeID, span) {
 				if survivor.IsAbandoned {
 					firstLoggedIncarnation = max(firstLoggedIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation)+1)
@@ -99,7 +119,7 @@ func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manife
 		isAbandoned := func(base *recoverypb.Base) bool {
 			return replication.GetIncarnation(base.Position.GetGeneration()) < firstLoggedIncarnation
 		}
-		usable := slices.DeleteFunc(slices.Clone(candidates), func(base *recoverypb.Base) bool { return base.Checkpoint != nil && isAbandoned(base) })
+		usable := slices.DeleteFunc(candidates.Find(span), func(base *recoverypb.Base) bool { return base.Checkpoint != nil && isAbandoned(base) })
 		assigned, err := assignBases([]*backuppb.KeySpan{span}, usable)
 		if err != nil {
 			return nil, err
@@ -118,9 +138,10 @@ func (c *Client) chooseBases(surveyed surveys, spans []*backuppb.KeySpan, manife
 		}
 	}
 	for _, base := range bases {
-		base.ForkVersion = findForkVersion(base, manifests)
+		overlapping := manifestIndex.Find(base.Span)
+		base.ForkVersion = findForkVersion(base, overlapping)
 		base.IsTrusted = c.TrustsSingleSurvivor
-		base.IsChained = !base.IgnoresLog && hasChainedCheckpoints(base.Span, manifests)
+		base.IsChained = !base.IgnoresLog && hasChainedCheckpoints(base.Span, overlapping)
 		if c.HistoryMs != 0 && !base.IsChained && !base.IgnoresLog {
 			return nil, errLegacyHistory
 		}
@@ -132,8 +153,7 @@ var errLegacyHistory = errors.New("--history needs checkpoints that were written
 
 // hasChainedCheckpoints reports whether the first of manifests for each of keys has a digest.
 func hasChainedCheckpoints(keys *backuppb.KeySpan, manifests []*backuppb.Manifest) bool {
-	overlapping := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool { return !manifest.Span.Overlaps(keys) })
-	return !slices.ContainsFunc(backup.AssignKeys(keys, overlapping, (*backuppb.Manifest).GetSpan), func(assignment backup.Assignment[*backuppb.Manifest]) bool {
+	return !slices.ContainsFunc(backup.AssignKeys(keys, manifests, (*backuppb.Manifest).GetSpan), func(assignment backup.Assignment[*backuppb.Manifest]) bool {
 		return assignment.Candidate.GetDigest() == 0
 	})
 }
@@ -190,13 +210,13 @@ func (s surveys) makeTemplate(clusterMap *cluster.Map, voterIDs []uint32, builde
 }
 
 // listBuilders returns those of voterIDs whose stores are open, and have no replica of keys. If there is none, it
-// returns those whose replicas of keys are abandoned, and are not the source of any of bases.
-func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases []*recoverypb.Base) []uint32 {
+// returns those whose replicas of keys are abandoned, and are not the source of any of bases, which are by SurvivorGroupId.
+func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases map[uint64][]*recoverypb.Base) []uint32 {
 	var emptyIDs, replaceableIDs []uint32
 	for _, nodeID := range voterIDs {
 		isNeeded := func(survivor *recoverypb.Survivor) bool {
-			return !survivor.IsAbandoned || slices.ContainsFunc(bases, func(base *recoverypb.Base) bool {
-				return slices.Contains(listSourceNodeIDs(base), nodeID) && base.SurvivorGroupId == survivor.GroupDescriptor.GroupId
+			return !survivor.IsAbandoned || slices.ContainsFunc(bases[survivor.GroupDescriptor.GroupId], func(base *recoverypb.Base) bool {
+				return slices.Contains(listSourceNodeIDs(base), nodeID)
 			})
 		}
 		switch replicas := s.listReplicas(nodeID, keys); {
@@ -215,7 +235,7 @@ func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases [
 
 // chooseCell returns a cell with builders for base, if there is one, and prefers that of base. A range that was moving
 // can have lost its quorum in one cell, and still have replicas on all voters of the other.
-func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base, bases []*recoverypb.Base) (cellID uint32, builderIDs []uint32) {
+func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base, bases map[uint64][]*recoverypb.Base) (cellID uint32, builderIDs []uint32) {
 	for _, cellID := range append([]uint32{base.CellId}, slices.Sorted(maps.Keys(votersByCell))...) {
 		if builderIDs := s.listBuilders(votersByCell[cellID], base.Span, bases); len(builderIDs) > 0 {
 			return cellID, builderIDs
@@ -239,17 +259,21 @@ func (s surveys) removeAbandonedWitness(base *recoverypb.Base) {
 func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
 	requests := map[uint32]*recoverypb.RestoreRequest{}
 	chunkCounts := map[uint32]int{}
+	basesByGroup := map[uint64][]*recoverypb.Base{}
 	for _, base := range bases {
-		cellID, builderIDs := s.chooseCell(votersByCell, base, bases)
+		basesByGroup[base.SurvivorGroupId] = append(basesByGroup[base.SurvivorGroupId], base)
+	}
+	for _, base := range bases {
+		cellID, builderIDs := s.chooseCell(votersByCell, base, basesByGroup)
 		if len(builderIDs) == 0 && base.IgnoresLog {
 			s.removeAbandonedWitness(base)
-			cellID, builderIDs = s.chooseCell(votersByCell, base, bases)
+			cellID, builderIDs = s.chooseCell(votersByCell, base, basesByGroup)
 		}
 		if len(builderIDs) == 0 {
 			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
 		}
 		builderID := slices.MinFunc(builderIDs, func(a, b uint32) int { return cmp.Compare(chunkCounts[a], chunkCounts[b]) })
-		chunkCounts[builderID] += 1 + len(base.Checkpoint.GetChunks())
+		chunkCounts[builderID] += 1 + base.Checkpoint.CountChunks()
 		if requests[builderID] == nil {
 			requests[builderID] = &recoverypb.RestoreRequest{Template: s.makeTemplate(clusterMap, votersByCell[cellID], builderID, incarnation)}
 			requests[builderID].Template.CellId = cellID

@@ -39,8 +39,9 @@ func (c *Client) waitForCheckpoints(ctx context.Context) error {
 		pending := c.surveyStores(ctx, store).assignNewestDescriptors()
 		for interval := pollInterval; ; interval = min(2*interval, storeOpenTimeout) {
 			found, err := quiet.readCatalog(ctx, c.control.Map().Header.ClusterId, store)
+			manifests := backuppb.IndexManifests(found.manifests)
 			pending = slices.DeleteFunc(pending, func(newest backup.Assignment[*replication.Descriptor]) bool {
-				checkpoints := backup.AssignKeys(newest.Span, found.manifests, (*backuppb.Manifest).GetSpan)
+				checkpoints := backup.AssignKeys(newest.Span, manifests.Find(newest.Span), (*backuppb.Manifest).GetSpan)
 				return !slices.ContainsFunc(checkpoints, func(checkpoint backup.Assignment[*backuppb.Manifest]) bool {
 					return replication.GetIncarnation(checkpoint.Candidate.GetPosition().GetGeneration()) < replication.GetIncarnation(newest.Candidate.GetGeneration())
 				})

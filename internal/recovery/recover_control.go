@@ -55,6 +55,7 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	}
 	job := restoreJob{declared: declared, store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
 	job.mayMixHistories = mayMixHistories
+	job.inventory = found.inventory
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
 		return nil, err
 	}
+	job.inventory = found.inventory
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}

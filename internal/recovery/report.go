@@ -65,12 +65,12 @@ func (r Report) IsLogIncomplete() bool {
 }
 
 func newResult(bases []*recoverypb.Base, forkVersion uint64) *Result {
-	result := &Result{}
+	result, isChained := &Result{}, areChained(bases)
 	for _, base := range bases {
 		if base.Checkpoint == nil {
 			result.SurvivorCount++
 		}
-		if !base.IgnoresLog && !areChained(bases) && base.ForkVersion < forkVersion {
+		if !base.IgnoresLog && !isChained && base.ForkVersion < forkVersion {
 			result.MayMixHistories = true
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -20,10 +21,12 @@ import (
 
 // restoreJob is the recovery of the lost keys of one kind of store.
 type restoreJob struct {
-	declared     declaration
-	store        string
-	clusterMap   *cluster.Map
-	surveyed     surveys
+	declared   declaration
+	store      string
+	clusterMap *cluster.Map
+	surveyed   surveys
+	// inventory has the catalog extents of bases.
+	inventory    archive.Inventory
 	bases        []*recoverypb.Base
 	votersByCell map[uint32][]uint32
 	incarnation  uint64
@@ -38,6 +41,13 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	if err != nil {
 		return nil, err
 	}
+	for nodeID, request := range requests {
+		if !job.surveyed[nodeID].ReadsSummaries {
+			if err := c.restoreChunks(ctx, job.inventory, request.Bases); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if job.store == backup.IndexStore {
 		if err := c.archiveSurvivors(ctx, job.bases); err != nil {
 			return nil, err
@@ -45,7 +55,7 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	}
 	var holderIDs []uint32
 	for _, base := range job.bases {
-		holderIDs = append(holderIDs, job.surveyed.listHolders(base.Span)...)
+		holderIDs = slices.Compact(slices.Sorted(slices.Values(append(holderIDs, job.surveyed.listHolders(base.Span)...))))
 	}
 	if len(holderIDs) > 0 {
 		c.reportProgress("%s replicas survive on %s", job.store, c.formatNodes(holderIDs))
@@ -102,6 +112,23 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		return result, fork
 	}
 	return result, err
+}
+
+// restoreChunks replaces the summaries in the checkpoints of bases by their chunks, for a node of release 0.4.0.
+func (c *Client) restoreChunks(ctx context.Context, inventory archive.Inventory, bases []*recoverypb.Base) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentExtents)
+	for _, base := range bases {
+		if base.Checkpoint.GetSummary() == nil {
+			continue
+		}
+		reads.Go(func() error {
+			chunks, err := backup.ReadChunks(ctx, c.drives, inventory, base.Checkpoint)
+			base.Checkpoint.Chunks, base.Checkpoint.Summary = chunks, nil
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // isRefusal reports whether a node has returned err before it restored any group from the log.

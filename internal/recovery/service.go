@@ -151,6 +151,7 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
 	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
+	survey.ReadsSummaries = true
 	survey.ClusterVersion = uint32(s.config.GetClusterVersion())
 	if s.config.Drives != nil {
 		survey.AwaitsCommittedMap = s.config.Drives.AwaitsCommittedMap()

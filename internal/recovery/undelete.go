@@ -12,9 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/backup"
@@ -25,8 +27,13 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// copiesPerGateway is the number of objects that each gateway copies at once.
-const copiesPerGateway = 8
+// A gateway copies objects with copyBytesPerGateway of records at once, and an object counts as at least minCopyBytes.
+const (
+	copyBytesPerGateway = 64 << 20
+	minCopyBytes        = 256 << 10
+	// maxConcurrentCopies bounds the memory of the command.
+	maxConcurrentCopies = 8192
+)
 
 // errPositionTaken is the outcome of a version that UndeleteRequest.Overwrites does not suffice to restore.
 var errPositionTaken = errors.New("a later object of the key has its position, as in a bucket that was created again; " +
@@ -169,7 +176,7 @@ type undeletion struct {
 // listReplayBases prefers the newest checkpoint that precedes the first deletion, then the oldest of the others, and then none.
 //
 // The log has the value of each deleted row, so it is replayed from the first deletion whatever the base. A checkpoint
-// supplies the values that a log of release 0.3.0 lacks. An earlier one also starts the chain of links, which
+// supplies the earlier values of rewritten rows; see deletionFilter. An earlier one also starts the chain of links, which
 // otherwise starts at the creation of the cluster.
 func listReplayBases(manifests []*backuppb.Manifest, sinceMs int64) []*recoverypb.Base {
 	isWholeLogChained := len(manifests) > 0 && !slices.ContainsFunc(manifests, func(manifest *backuppb.Manifest) bool { return manifest.Digest == 0 })
@@ -211,9 +218,14 @@ func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, foun
 		}
 	}
 	header := u.control.Map().Header
+	var deletedSinceMs int64
+	if schema.Store == backup.IndexStore {
+		deletedSinceMs = u.request.Since.UnixMilli()
+	}
 	return withHistory(ctx, historyRequest{
-		baseReader: baseReader{transport: u.transport, schema: schema, inventory: found.inventory, forkVersion: header.ForkVersion},
-		bases:      bases, listRowSpans: listRowSpans, choice: choice, nowMs: time.Now().UnixMilli(),
+		deletedSinceMs: deletedSinceMs,
+		baseReader:     baseReader{transport: u.transport, schema: schema, inventory: found.inventory, forkVersion: header.ForkVersion},
+		bases:          bases, listRowSpans: listRowSpans, choice: choice, nowMs: time.Now().UnixMilli(),
 		scratchFS: u.request.ScratchFS, scratchDirectory: u.request.ScratchDirectory,
 		storageNodeIDs: u.listNodeIDs((*clusterpb.Roles).GetStorage), clusterID: header.ClusterId,
 	}, use)
@@ -231,7 +243,8 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		}
 	}
 	var copies errgroup.Group
-	copies.SetLimit(copiesPerGateway * len(u.gatewayIDs))
+	copies.SetLimit(maxConcurrentCopies)
+	copyBytes := semaphore.NewWeighted(copyBytesPerGateway * int64(len(u.gatewayIDs)))
 	needsEarlierLog := false
 	startKey := func(rows []deletedRow) error {
 		if !isSelected(rows[0]) {
@@ -242,7 +255,15 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
 			return fmt.Errorf("the source bucket %q had versions; enable versioning on bucket %q first", u.request.Bucket, u.bucket.Name)
 		}
+		recordBytes := int64(minCopyBytes) // A copy holds one record at a time.
+		for _, row := range rows {
+			recordBytes = max(recordBytes, int64(min(max(row.object.Size, row.original.GetSize()), format.MaxRecordSize)))
+		}
+		if err := copyBytes.Acquire(ctx, recordBytes); err != nil {
+			return err
+		}
 		copies.Go(func() error {
+			defer copyBytes.Release(recordBytes)
 			u.undeleteKey(ctx, rows, hasVersions)
 			return nil
 		})
@@ -255,7 +276,8 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}
-		err := h.visitDeletedRows(ctx, u.request.Since, startKey)
+		// The log may be read again.
+		err := cmp.Or(h.visitDeletedRows(ctx, u.request.Since, startKey), u.reportUndecodableStripes(ctx, h))
 		sinceMs := u.request.Since.UnixMilli()
 		if needsEarlierLog { // A deletion logs its row, but an overwrite does not: the object of Since comes from the changes after the base.
 			sinceMs = 0

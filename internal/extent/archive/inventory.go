@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -44,32 +45,38 @@ func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, 
 	for _, kind := range kinds {
 		request.Kinds = append(request.Kinds, uint32(kind))
 	}
-	responses := make([][]*drivepb.DriveInventory, len(nodeIDs))
+	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}, SlotFileCounts: map[drive.Address][]*drivepb.SlotFileCount{}}
+	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentInventories)
-	for index, nodeID := range nodeIDs {
+	for _, nodeID := range nodeIDs {
 		calls.Go(func() error {
-			responses[index] = listDrivesOfNode(ctx, drives, nodeID, request)
+			response := listDrivesOfNode(ctx, drives, nodeID, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, listed := range response { // A response takes more memory than its shards, so none is kept.
+				if listed.GetClusterId() == clusterID {
+					inventory.addDrive(drive.Address{NodeID: nodeID, DriveID: listed.DriveId}, listed)
+				}
+			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}, SlotFileCounts: map[drive.Address][]*drivepb.SlotFileCount{}}
-	for index, response := range responses {
-		for _, listed := range response {
-			if listed.GetClusterId() != clusterID {
-				continue
-			}
-			inventory.DriveIDs[listed.DriveId] = true
-			address := drive.Address{NodeID: nodeIDs[index], DriveID: listed.DriveId}
-			inventory.SlotFileCounts[address] = listed.SlotFileCounts
-			for _, file := range listed.Files {
-				shard := drive.Shard{Address: address, ExtentID: file.ExtentId, Slot: int(file.Slot)}
-				inventory.Shards[file.ExtentId] = append(inventory.Shards[file.ExtentId], shard)
-			}
-		}
+	for _, shards := range inventory.Shards {
+		slices.SortFunc(shards, func(a, b drive.Shard) int {
+			return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.DriveID, b.DriveID))
+		})
 	}
 	return inventory
+}
+
+func (i Inventory) addDrive(address drive.Address, listed *drivepb.DriveInventory) {
+	i.DriveIDs[listed.DriveId] = true
+	i.SlotFileCounts[address] = listed.SlotFileCounts
+	for _, file := range listed.Files {
+		i.Shards[file.ExtentId] = append(i.Shards[file.ExtentId], drive.Shard{Address: address, ExtentID: file.ExtentId, Slot: int(file.Slot)})
+	}
 }
 
 // listDrivesOfNode lists them concurrently. The result for a drive that does not answer is nil.

@@ -78,8 +78,14 @@ func ReadMessage(ctx context.Context, drives *drive.Client, shards []drive.Shard
 // that cannot be decoded, and returns the first undecodable stripe or nil. It fails if a file that could not be read
 // might have changed that.
 func ScanMessages(ctx context.Context, drives *drive.Client, shards []drive.Shard, visit func(label string, message []byte) error) (*UndecodableStripe, error) {
+	return ScanLocatedMessages(ctx, drives, shards, func(_ uint32, label string, message []byte) error { return visit(label, message) })
+}
+
+// ScanLocatedMessages is ScanMessages with the block at which ReadMessage finds each message.
+func ScanLocatedMessages(ctx context.Context, drives *drive.Client, shards []drive.Shard, visit func(block uint32, label string, message []byte) error) (*UndecodableStripe, error) {
 	r := newExtentReader(drives, shards, 0)
 	for {
+		block := r.block
 		label, message, err := r.readMessage(ctx)
 		switch {
 		case errors.Is(err, errEndOfExtent):
@@ -87,7 +93,7 @@ func ScanMessages(ctx context.Context, drives *drive.Client, shards []drive.Shar
 		case errors.Is(err, format.ErrCorrupt):
 			continue
 		case err == nil:
-			err = visit(label, message)
+			err = visit(block, label, message)
 		}
 		if err != nil {
 			return nil, err

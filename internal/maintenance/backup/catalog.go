@@ -15,10 +15,16 @@ import (
 
 // ScanLabel is archive.ScanMessages for the messages with label. It refuses a label that this release does not know.
 func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, label string, visit func(message []byte) error) (*archive.UndecodableStripe, error) {
-	return archive.ScanMessages(ctx, drives, shards, func(actual string, message []byte) error {
+	return scanLocatedLabel(ctx, drives, shards, label, func(_ uint32, message []byte) error { return visit(message) })
+}
+
+func scanLocatedLabel(
+	ctx context.Context, drives *drive.Client, shards []drive.Shard, label string, visit func(block uint32, message []byte) error,
+) (*archive.UndecodableStripe, error) {
+	return archive.ScanLocatedMessages(ctx, drives, shards, func(block uint32, actual string, message []byte) error {
 		switch actual {
 		case label:
-			return visit(message)
+			return visit(block, message)
 		case ChangesLabel, RowsLabel, ManifestLabel, KeyRingLabel:
 			return nil
 		default:
@@ -27,14 +33,38 @@ func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, 
 	})
 }
 
-// ReadManifests returns the manifests in the catalog extent whose files are shards.
+// ReadManifests returns the manifests in the catalog extent whose files are shards, with summaries in place of their chunks.
 func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Shard) (manifests []*backuppb.Manifest, err error) {
-	_, err = ScanLabel(ctx, drives, shards, ManifestLabel, func(message []byte) error {
+	_, err = scanLocatedLabel(ctx, drives, shards, ManifestLabel, func(block uint32, message []byte) error {
 		manifest := &backuppb.Manifest{}
+		if err := manifest.UnmarshalVT(message); err != nil {
+			return err
+		}
+		manifest.Summarize(shards[0].ExtentID, block)
 		manifests = append(manifests, manifest)
-		return manifest.UnmarshalVT(message)
+		return nil
 	})
 	return manifests, err
+}
+
+// ReadChunks returns the chunks of manifest, from its catalog extent in inventory if it has a summary.
+func ReadChunks(ctx context.Context, drives *drive.Client, inventory archive.Inventory, manifest *backuppb.Manifest) ([]*backuppb.Chunk, error) {
+	summary := manifest.GetSummary()
+	if summary.GetChunkCount() == 0 {
+		return manifest.GetChunks(), nil
+	}
+	stored := &backuppb.Manifest{}
+	message, err := archive.ReadMessage(ctx, drives, inventory.Shards[summary.CatalogExtentId], summary.Block)
+	if err == nil {
+		err = stored.UnmarshalVT(message)
+	}
+	if err == nil && (stored.StartMs != manifest.StartMs || !stored.Span.EqualVT(manifest.Span) || len(stored.Chunks) != manifest.CountChunks()) {
+		err = fmt.Errorf("it has start_ms %d and %d chunks, expected %d, %d and the same keys", stored.StartMs, len(stored.Chunks), manifest.StartMs, manifest.CountChunks())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest at block %d of extent %#x: %w", summary.Block, summary.CatalogExtentId, err)
+	}
+	return stored.Chunks, nil
 }
 
 // SelectManifests is SortManifests without the manifests that a fork has superseded.
@@ -45,7 +75,7 @@ func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(e
 // SortManifests returns the manifests of store whose chunks are all in extents that satisfy exists, highest position first.
 func SortManifests(manifests []*backuppb.Manifest, store string, exists func(extentID uint64) bool) []*backuppb.Manifest {
 	selected := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
-		return manifest.Store != store || slices.ContainsFunc(manifest.Chunks, func(chunk *backuppb.Chunk) bool { return !exists(chunk.ExtentId) })
+		return manifest.Store != store || slices.ContainsFunc(manifest.ListExtentIDs(), func(extentID uint64) bool { return !exists(extentID) })
 	})
 	slices.SortFunc(selected, func(a, b *backuppb.Manifest) int {
 		return cmp.Or(b.Position.Compare(a.Position), cmp.Compare(b.StartMs, a.StartMs))
@@ -66,10 +96,9 @@ func removeSupersededManifests(manifests []*backuppb.Manifest) []*backuppb.Manif
 		uncovered := slices.DeleteFunc(AssignKeys(&backuppb.KeySpan{}, later, (*backuppb.Manifest).GetSpan), func(assignment Assignment[*backuppb.Manifest]) bool {
 			return assignment.Candidate != nil
 		})
+		uncoveredIndex := backuppb.NewSpanIndex(uncovered, func(assignment Assignment[*backuppb.Manifest]) *backuppb.KeySpan { return assignment.Span })
 		manifests = slices.DeleteFunc(manifests, func(manifest *backuppb.Manifest) bool {
-			return manifest.MapVersion < forkVersion && !slices.ContainsFunc(uncovered, func(assignment Assignment[*backuppb.Manifest]) bool {
-				return assignment.Span.Overlaps(manifest.Span)
-			})
+			return manifest.MapVersion < forkVersion && len(uncoveredIndex.Find(manifest.Span)) == 0
 		})
 	}
 	return manifests

@@ -180,8 +180,8 @@ func findHorizon(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Exte
 		for _, assignment := range AssignKeys(&backuppb.KeySpan{}, selectIntactManifests(manifests, store, rows), (*backuppb.Manifest).GetSpan) {
 			horizonMs = min(horizonMs, assignment.Candidate.GetStartMs()-maxClockError.Milliseconds())
 			// The checkpoint's own extents stay, whatever the clock of its writer.
-			for _, chunk := range assignment.Candidate.GetChunks() {
-				horizonMs = min(horizonMs, cmp.Or(rows[chunk.ExtentId].SealedMs, math.MaxInt64))
+			for _, extentID := range assignment.Candidate.ListExtentIDs() {
+				horizonMs = min(horizonMs, cmp.Or(rows[extentID].SealedMs, math.MaxInt64))
 			}
 		}
 	}

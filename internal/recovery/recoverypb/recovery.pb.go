@@ -82,6 +82,7 @@ type Survey struct {
 	ClusterVersion      uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                                                            // Of the cached map, or of the local control replica.
 	ReservedIncarnation uint64                 `protobuf:"varint,52,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"`                                                             // The highest of any Reservation.
 	UnmappedFences      map[uint32]uint64      `protobuf:"bytes,53,rep,name=unmapped_fences,json=unmappedFences,proto3" json:"unmapped_fences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // By placement group, a fenced generation above that of the node's map.
+	ReadsSummaries      bool                   `protobuf:"varint,120,opt,name=reads_summaries,json=readsSummaries,proto3" json:"reads_summaries,omitempty"`                                                                           // The node accepts a Manifest with a summary. Release 0.4.0 would take it for an empty checkpoint.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -191,6 +192,13 @@ func (x *Survey) GetUnmappedFences() map[uint32]uint64 {
 		return x.UnmappedFences
 	}
 	return nil
+}
+
+func (x *Survey) GetReadsSummaries() bool {
+	if x != nil {
+		return x.ReadsSummaries
+	}
+	return false
 }
 
 type Survivor struct {
@@ -1329,7 +1337,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\xaa\x04\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\xd3\x04\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1343,7 +1351,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\x12'\n" +
 	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\x121\n" +
 	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\x12V\n" +
-	"\x0funmapped_fences\x185 \x03(\v2-.tristore.recovery.Survey.UnmappedFencesEntryR\x0eunmappedFences\x1aA\n" +
+	"\x0funmapped_fences\x185 \x03(\v2-.tristore.recovery.Survey.UnmappedFencesEntryR\x0eunmappedFences\x12'\n" +
+	"\x0freads_summaries\x18x \x01(\bR\x0ereadsSummaries\x1aA\n" +
 	"\x13UnmappedFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x03\n" +

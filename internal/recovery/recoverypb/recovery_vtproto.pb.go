@@ -54,6 +54,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.AwaitsCommittedMap = m.AwaitsCommittedMap
 	r.ClusterVersion = m.ClusterVersion
 	r.ReservedIncarnation = m.ReservedIncarnation
+	r.ReadsSummaries = m.ReadsSummaries
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Survivor, len(rhs))
 		for k, v := range rhs {
@@ -84,7 +85,6 @@ func (m *Survivor) CloneVT() *Survivor {
 		return (*Survivor)(nil)
 	}
 	r := new(Survivor)
-	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
 	r.Position = m.Position.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
@@ -95,6 +95,15 @@ func (m *Survivor) CloneVT() *Survivor {
 	r.Digest = m.Digest
 	r.LeadershipId = m.LeadershipId
 	r.LacksDigest = m.LacksDigest
+	if rhs := m.GroupDescriptor; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *replicationpb.Descriptor
+		}); ok {
+			r.GroupDescriptor = vtpb.CloneVT()
+		} else {
+			r.GroupDescriptor = proto.Clone(rhs).(*replicationpb.Descriptor)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -267,12 +276,19 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	}
 	r := new(RestoreRequest)
 	r.Store = m.Store
-	r.Template = m.Template.CloneVT()
 	r.EpochFloor = m.EpochFloor
-	r.ReplacementKey = m.ReplacementKey.CloneVT()
 	r.IsDryRun = m.IsDryRun
 	r.HistoryMs = m.HistoryMs
 	r.NowMs = m.NowMs
+	if rhs := m.Template; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *replicationpb.Descriptor
+		}); ok {
+			r.Template = vtpb.CloneVT()
+		} else {
+			r.Template = proto.Clone(rhs).(*replicationpb.Descriptor)
+		}
+	}
 	if rhs := m.Bases; rhs != nil {
 		tmpContainer := make([]*Base, len(rhs))
 		for k, v := range rhs {
@@ -283,14 +299,22 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*clusterpb.Node, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Node }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Node)
+			}
 		}
 		r.StorageNodes = tmpContainer
 	}
 	if rhs := m.PlacementGroups; rhs != nil {
 		tmpContainer := make([]*clusterpb.Group, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Group }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Group)
+			}
 		}
 		r.PlacementGroups = tmpContainer
 	}
@@ -298,6 +322,13 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedDriveIds = tmpContainer
+	}
+	if rhs := m.ReplacementKey; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.AccessKey }); ok {
+			r.ReplacementKey = vtpb.CloneVT()
+		} else {
+			r.ReplacementKey = proto.Clone(rhs).(*clusterpb.AccessKey)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -543,6 +574,9 @@ func (this *Survey) EqualVT(that *Survey) bool {
 			return false
 		}
 	}
+	if this.ReadsSummaries != that.ReadsSummaries {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -559,7 +593,13 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.GroupDescriptor.EqualVT(that.GroupDescriptor) {
+	if equal, ok := interface{}(this.GroupDescriptor).(interface {
+		EqualVT(*replicationpb.Descriptor) bool
+	}); ok {
+		if !equal.EqualVT(that.GroupDescriptor) {
+			return false
+		}
+	} else if !proto.Equal(this.GroupDescriptor, that.GroupDescriptor) {
 		return false
 	}
 	if !this.Position.EqualVT(that.Position) {
@@ -836,7 +876,13 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if this.Store != that.Store {
 		return false
 	}
-	if !this.Template.EqualVT(that.Template) {
+	if equal, ok := interface{}(this.Template).(interface {
+		EqualVT(*replicationpb.Descriptor) bool
+	}); ok {
+		if !equal.EqualVT(that.Template) {
+			return false
+		}
+	} else if !proto.Equal(this.Template, that.Template) {
 		return false
 	}
 	if len(this.Bases) != len(that.Bases) {
@@ -871,7 +917,11 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Node{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Node) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -888,7 +938,11 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Group{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Group) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -902,7 +956,13 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			return false
 		}
 	}
-	if !this.ReplacementKey.EqualVT(that.ReplacementKey) {
+	if equal, ok := interface{}(this.ReplacementKey).(interface {
+		EqualVT(*clusterpb.AccessKey) bool
+	}); ok {
+		if !equal.EqualVT(that.ReplacementKey) {
+			return false
+		}
+	} else if !proto.Equal(this.ReplacementKey, that.ReplacementKey) {
 		return false
 	}
 	if this.IsDryRun != that.IsDryRun {
@@ -1200,6 +1260,18 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsSummaries {
+		i--
+		if m.ReadsSummaries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.UnmappedFences) > 0 {
 		for k := range m.UnmappedFences {
 			v := m.UnmappedFences[k]
@@ -1417,12 +1489,24 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 	}
 	if m.GroupDescriptor != nil {
-		size, err := m.GroupDescriptor.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.GroupDescriptor).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.GroupDescriptor)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1976,12 +2060,24 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x98
 	}
 	if m.ReplacementKey != nil {
-		size, err := m.ReplacementKey.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ReplacementKey).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ReplacementKey)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1998,24 +2094,48 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.PlacementGroups) > 0 {
 		for iNdEx := len(m.PlacementGroups) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.PlacementGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.PlacementGroups[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.PlacementGroups[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x3a
 		}
 	}
 	if len(m.StorageNodes) > 0 {
 		for iNdEx := len(m.StorageNodes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StorageNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.StorageNodes[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.StorageNodes[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
 		}
@@ -2038,12 +2158,24 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.Template != nil {
-		size, err := m.Template.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Template).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Template)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2504,6 +2636,9 @@ func (m *Survey) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.ReadsSummaries {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2515,7 +2650,13 @@ func (m *Survivor) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.GroupDescriptor != nil {
-		l = m.GroupDescriptor.SizeVT()
+		if size, ok := interface{}(m.GroupDescriptor).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.GroupDescriptor)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
@@ -2742,7 +2883,13 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Template != nil {
-		l = m.Template.SizeVT()
+		if size, ok := interface{}(m.Template).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Template)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Bases) > 0 {
@@ -2756,13 +2903,25 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if len(m.StorageNodes) > 0 {
 		for _, e := range m.StorageNodes {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if len(m.PlacementGroups) > 0 {
 		for _, e := range m.PlacementGroups {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2770,7 +2929,13 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedDriveIds)*8)) + len(m.AwaitedDriveIds)*8
 	}
 	if m.ReplacementKey != nil {
-		l = m.ReplacementKey.SizeVT()
+		if size, ok := interface{}(m.ReplacementKey).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ReplacementKey)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDryRun {
@@ -3347,6 +3512,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnmappedFences[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsSummaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsSummaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3430,8 +3615,16 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 			if m.GroupDescriptor == nil {
 				m.GroupDescriptor = &replicationpb.Descriptor{}
 			}
-			if err := m.GroupDescriptor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.GroupDescriptor).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.GroupDescriptor); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4923,8 +5116,16 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Template == nil {
 				m.Template = &replicationpb.Descriptor{}
 			}
-			if err := m.Template.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Template).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Template); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -5010,8 +5211,16 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StorageNodes = append(m.StorageNodes, &clusterpb.Node{})
-			if err := m.StorageNodes[len(m.StorageNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.StorageNodes[len(m.StorageNodes)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StorageNodes[len(m.StorageNodes)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 7:
@@ -5044,8 +5253,16 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PlacementGroups = append(m.PlacementGroups, &clusterpb.Group{})
-			if err := m.PlacementGroups[len(m.PlacementGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.PlacementGroups[len(m.PlacementGroups)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PlacementGroups[len(m.PlacementGroups)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 12:
@@ -5132,8 +5349,16 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.ReplacementKey == nil {
 				m.ReplacementKey = &clusterpb.AccessKey{}
 			}
-			if err := m.ReplacementKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ReplacementKey).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacementKey); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 51:

@@ -32,6 +32,7 @@ func Main() {
 	flag.TextVar(&options.MemoryLimit, "memory-limit", config.Size(2<<30), "memory of each process")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
 	rowCount := flag.Int("rows", 0, "unless zero, write this many rows into the ranges, and time the jobs that visit every key")
+	deletionCount := flag.Int("deletions", 100_000, "with -rows, the objects that are deleted and undeleted")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
 	settleTimeout := flag.Duration("settle-timeout", 5*time.Minute, "longest wait for the checkpoints and snapshots that follow the splits")
 	harness.RunMain(&options, func(ctx context.Context) error {
@@ -40,7 +41,10 @@ func Main() {
 		}
 		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error {
 			if *rowCount > 0 {
-				return measurePasses(ctx, c, *rowCount, *rangeCount)
+				if err := measurePasses(ctx, c, *rowCount, *rangeCount); err != nil {
+					return err
+				}
+				return measureUndelete(ctx, c, options.Executable, *deletionCount, *rangeCount)
 			}
 			steps, err := prepareRanges(ctx, c, *rangeCount)
 			if err != nil {

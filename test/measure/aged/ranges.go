@@ -52,7 +52,7 @@ func prepareRanges(ctx context.Context, c *harness.Cluster, rangeCount int) ([]s
 
 func newS3Client(c *harness.Cluster) (*minio.Core, error) {
 	return minio.NewCore(strings.TrimPrefix(c.Endpoints[0], "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: c.Region, Transport: &http.Transport{}, MaxRetries: 1,
+		Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: c.Region, Transport: &http.Transport{MaxIdleConnsPerHost: 1024}, MaxRetries: 1,
 	})
 }
 

@@ -739,7 +739,9 @@ type Manifest struct {
 	ForkVersion uint64      `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
 	Leadership  *Leadership `protobuf:"bytes,10,opt,name=leadership,proto3" json:"leadership,omitempty"` // Absent below cluster version 5.
 	// The change digest at position. It needs cluster version 6, so every later link of this history has digests too.
-	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If set, it replaces chunks, which are most of a manifest's memory. It is never stored.
+	Summary       *ChunkSummary `protobuf:"bytes,120,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,82 @@ func (x *Manifest) GetDigest() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetSummary() *ChunkSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+// ChunkSummary locates the stored Manifest, and has what a reader needs to choose among checkpoints.
+type ChunkSummary struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CatalogExtentId uint64                 `protobuf:"fixed64,1,opt,name=catalog_extent_id,json=catalogExtentId,proto3" json:"catalog_extent_id,omitempty"`
+	Block           uint32                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	ChunkCount      uint32                 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	ExtentIds       []uint64               `protobuf:"fixed64,4,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"` // Distinct.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChunkSummary) Reset() {
+	*x = ChunkSummary{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSummary) ProtoMessage() {}
+
+func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
+func (*ChunkSummary) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChunkSummary) GetCatalogExtentId() uint64 {
+	if x != nil {
+		return x.CatalogExtentId
+	}
+	return 0
+}
+
+func (x *ChunkSummary) GetBlock() uint32 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *ChunkSummary) GetChunkCount() uint32 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *ChunkSummary) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
+}
+
 // Chunk addresses one message of rows.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -864,7 +942,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +954,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +967,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -939,7 +1017,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1029,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1042,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -1042,7 +1120,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1132,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1145,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Buffer) GetSpan() *KeySpan {
@@ -1103,7 +1181,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1193,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1206,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DigestRequest) GetId() uint64 {
@@ -1163,7 +1241,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1253,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1266,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DigestReport) GetRequestId() uint64 {
@@ -1214,7 +1292,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1304,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1317,7 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
@@ -1261,7 +1339,7 @@ type AppliedDigest struct {
 
 func (x *AppliedDigest) Reset() {
 	*x = AppliedDigest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1351,7 @@ func (x *AppliedDigest) String() string {
 func (*AppliedDigest) ProtoMessage() {}
 
 func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1364,7 @@ func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
 func (*AppliedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AppliedDigest) GetGroupId() uint64 {
@@ -1320,7 +1398,7 @@ type AppliedDigestList struct {
 
 func (x *AppliedDigestList) Reset() {
 	*x = AppliedDigestList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1410,7 @@ func (x *AppliedDigestList) String() string {
 func (*AppliedDigestList) ProtoMessage() {}
 
 func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[18]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1423,7 @@ func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
 func (*AppliedDigestList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
@@ -1420,7 +1498,7 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xb2\x03\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xeb\x03\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
@@ -1436,7 +1514,15 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"leadership\x18\n" +
 	" \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
 	"leadership\x12\x16\n" +
-	"\x06digest\x18\v \x01(\x06R\x06digest\"r\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\x127\n" +
+	"\asummary\x18x \x01(\v2\x1d.tristore.backup.ChunkSummaryR\asummary\"\x90\x01\n" +
+	"\fChunkSummary\x12*\n" +
+	"\x11catalog_extent_id\x18\x01 \x01(\x06R\x0fcatalogExtentId\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1f\n" +
+	"\vchunk_count\x18\x03 \x01(\rR\n" +
+	"chunkCount\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x04 \x03(\x06R\textentIds\"r\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1b\n" +
@@ -1490,7 +1576,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*Position)(nil),          // 0: tristore.backup.Position
 	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
@@ -1503,14 +1589,15 @@ var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*TermStart)(nil),         // 8: tristore.backup.TermStart
 	(*Gap)(nil),               // 9: tristore.backup.Gap
 	(*Manifest)(nil),          // 10: tristore.backup.Manifest
-	(*Chunk)(nil),             // 11: tristore.backup.Chunk
-	(*Coverage)(nil),          // 12: tristore.backup.Coverage
-	(*Buffer)(nil),            // 13: tristore.backup.Buffer
-	(*DigestRequest)(nil),     // 14: tristore.backup.DigestRequest
-	(*DigestReport)(nil),      // 15: tristore.backup.DigestReport
-	(*CoverageList)(nil),      // 16: tristore.backup.CoverageList
-	(*AppliedDigest)(nil),     // 17: tristore.backup.AppliedDigest
-	(*AppliedDigestList)(nil), // 18: tristore.backup.AppliedDigestList
+	(*ChunkSummary)(nil),      // 11: tristore.backup.ChunkSummary
+	(*Chunk)(nil),             // 12: tristore.backup.Chunk
+	(*Coverage)(nil),          // 13: tristore.backup.Coverage
+	(*Buffer)(nil),            // 14: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 15: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 16: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 17: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 18: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 19: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
@@ -1530,22 +1617,23 @@ var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	1,  // 14: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
 	1,  // 15: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
 	0,  // 16: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	11, // 17: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	12, // 17: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
 	7,  // 18: tristore.backup.Manifest.leadership:type_name -> tristore.backup.Leadership
-	0,  // 19: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 20: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 21: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 22: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	13, // 23: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
-	1,  // 24: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
-	0,  // 25: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
-	12, // 26: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	17, // 27: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	11, // 19: tristore.backup.Manifest.summary:type_name -> tristore.backup.ChunkSummary
+	0,  // 20: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 21: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 22: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 23: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	14, // 24: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 25: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 26: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	13, // 27: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	18, // 28: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -1559,7 +1647,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
