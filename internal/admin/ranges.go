@@ -36,10 +36,18 @@ func (s *Service) listRanges(ctx context.Context, _ adminapi.Empty) (adminapi.Ra
 	slices.SortStableFunc(statuses, func(a, b *indexpb.RangeStatus) int {
 		return bytes.Compare(a.Route.GetStartKey(), b.Route.GetStartKey())
 	})
-	list := adminapi.RangeList{Ranges: []adminapi.Range{}}
+	list := adminapi.RangeList{Ranges: make([]adminapi.Range, 0, len(statuses))}
 	m := s.Control.Map()
 	unserved := survey.FindUnservedSpans()
+	isListed := map[[2]uint64]bool{}
 	for _, status := range statuses {
+		// All descendants remember a split. Their copies would be most of the response.
+		status.Splits = slices.DeleteFunc(status.Splits, func(split *indexpb.SplitRecord) bool {
+			id := [2]uint64{split.ParentRangeId, split.ParentGeneration}
+			isRepeated := isListed[id]
+			isListed[id] = true
+			return isRepeated
+		})
 		described := describeRange(m, status)
 		span := &health.Span{StartKey: status.Route.GetStartKey(), EndKey: status.Route.GetEndKey()}
 		if status.ReporterNodeId == 0 {

@@ -38,7 +38,7 @@ func encodeLink(logIndex uint64, timeMs int64, changes ...replication.Change) []
 
 func useFilteredHistory(t *testing.T, checkpoint *backuppb.Manifest, messages [][]byte, use func(*history) error) {
 	t.Helper()
-	base := &recoverypb.Base{Position: &backuppb.Position{Generation: 1}, Checkpoint: checkpoint, ReplayFromMs: filterSinceMs}
+	base := &recoverypb.Base{Span: &backuppb.KeySpan{}, Position: &backuppb.Position{Generation: 1}, Checkpoint: checkpoint, ReplayFromMs: filterSinceMs}
 	request := makeHistoryRequest(vfs.NewMem(), base)
 	request.listRowSpans, request.deletedSinceMs = listVersionSpans, filterSinceMs
 	err := withHistory(t.Context(), request, func(h *history) (err error) {

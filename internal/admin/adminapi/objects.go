@@ -32,8 +32,9 @@ type Range struct {
 	AdmittedWritesPerSecond float64   `json:"admitted_writes_per_second"`
 	ReadsPerSecond          float64   `json:"reads_per_second"`
 	// SplitBlockedReason is why a range that needs a split has not split.
-	SplitBlockedReason string  `json:"split_obstacle,omitempty"`
-	Splits             []Split `json:"splits"`
+	SplitBlockedReason string `json:"split_obstacle,omitempty"`
+	// Splits has those of the range and its ancestors that no earlier range of the list has.
+	Splits []Split `json:"splits"`
 	// HotPrefixes divide the range's load between them.
 	HotPrefixes []HotPrefix `json:"hot_prefixes,omitempty"`
 }
