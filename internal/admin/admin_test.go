@@ -248,7 +248,7 @@ func TestSettingsKeysSplitsAndTraffic(t *testing.T) {
 		call(f, adminapi.SplitRanges, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{"m", "<b>"}})
 		time.Sleep(time.Second)
 		ranges := call(f, adminapi.ListRanges, adminapi.Empty{}).Ranges
-		if len(ranges) != 3 || ranges[1].Start.Key != "<b>" || ranges[1].End.Bucket != testcluster.Bucket || ranges[2].Splits[0].Reason != "manual" {
+		if len(ranges) != 3 || ranges[1].Start.Key != "<b>" || ranges[1].End.Bucket != testcluster.Bucket || ranges[0].Splits[0].Reason != "manual" || len(ranges[2].Splits) > 0 {
 			f.t.Errorf("the ranges are %+v", ranges)
 		}
 

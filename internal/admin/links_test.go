@@ -84,7 +84,9 @@ func TestEverySiteReportsAFailedLinkBetweenTwoSitesAlike(t *testing.T) {
 
 func TestRangeBehindAFailedLinkHasItsLeadersStatus(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
-		call(f, adminapi.SplitRanges, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{"a"}})
+		for _, key := range []string{"a", "b"} { // The second range lists the second split.
+			call(f, adminapi.SplitRanges, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{key}})
+		}
 		time.Sleep(10 * time.Second)
 		f.cutLinkToIndexLeader()
 		// Only the leader reports the splits.

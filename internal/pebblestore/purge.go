@@ -24,6 +24,8 @@ const (
 	// The pause between the flushes that retire files grows by the step, up to the maximum.
 	retirementPauseStep = 2 * time.Millisecond
 	maxRetirementPause  = time.Second
+	// Between two pauses, a store flushes once for this many tables until its MANIFEST is replaced.
+	tablesPerRetirementFlush = 32
 )
 
 // Purge removes from all files of the database the keys and values that were deleted or overwritten before
@@ -130,8 +132,19 @@ func (s *Store) retireFiles(ctx context.Context) error {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !canHoldKeys(name) })
 	s.fs.unrecyclableNames.Store(new(slices.Clone(names)))
+	tableCount := len(names)
 	for pause := retirementPauseStep; len(names) > 0; pause = min(pause+retirementPauseStep, maxRetirementPause) {
-		if err := errors.Join(s.flushMemTable(ctx), s.removeEarlierManifests(names)); err != nil {
+		// A MANIFEST ends after about one flush per three tables. The checks between the flushes list every file.
+		flushCount := 1
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, manifestPrefix) }) {
+			flushCount += tableCount / tablesPerRetirementFlush
+		}
+		for range flushCount {
+			if err := s.flushMemTable(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.removeEarlierManifests(names); err != nil {
 			return err
 		}
 		if !timing.Sleep(ctx, pause) {

@@ -2,6 +2,7 @@ package correctness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -15,13 +16,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/maintenance/audit"
-	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/test/harness"
 )
 
@@ -101,52 +98,39 @@ func TestIndexNodesAuditAndExpireWithoutTheStorageRole(t *testing.T) {
 	})
 }
 
-func hasAuditResult(host *replication.Host, key []byte) bool {
-	status, _ := host.Lookup(key)
-	view, err := host.ReadLocal(status.Descriptor.GroupId)
-	if err != nil {
-		return false
+// interruptedControl fails the change that ends an audit.
+type interruptedControl struct{ audit.Control }
+
+func (c interruptedControl) ModifyHeader(ctx context.Context, modify func(*clusterpb.Header)) error {
+	if c.Map().Header.AuditRequestedMs != 0 {
+		return context.Canceled
 	}
-	defer view.Close()
-	pass, _ := rangestate.ReadCompletedPass(view, indexpb.CompletedPass_REQUESTED_AUDIT)
-	return pass != nil
+	return c.Control.ModifyHeader(ctx, modify)
 }
 
-func TestRepeatedAuditReadsOnlyTheRemainingRanges(t *testing.T) {
+func TestRepeatedAuditReadsOnlyTheRangesWithoutACleanResult(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const largeCount = 10_000 // Their audit takes 200 ms.
 		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"audit_period": "8760h", "collection_interval": "1s"}})
 		first := f.Node(0)
 		requireNoError(t, first.Index.Split(t.Context(), []index.Key{{BucketID: f.BucketID, Name: "m"}}))
 		f.putObjects(0, "n", 5)
-		var puts errgroup.Group
-		for number := range largeCount {
-			puts.Go(func() error {
-				_, err := first.Index.Put(t.Context(), index.Key{BucketID: f.BucketID, Name: fmt.Sprint(number)}, first.Control.Map().Header.Epoch, &indexpb.Object{}, index.Conditions{})
-				return err
-			})
-		}
-		requireNoError(t, puts.Wait())
+		requireNoError(t, f.putDanglingRow("a"))
 		time.Sleep(5 * time.Second)
-		ctx, cancel := context.WithCancel(t.Context())
-		go func() {
-			defer cancel()
-			for !hasAuditResult(first.IndexServer().Host(), indexkey.Encode(f.BucketID, "m")) && timing.Sleep(ctx, time.Millisecond) {
-			}
-		}()
-		if report, err := (audit.Coordinator{Transport: first.Transport, Index: first.Index, Control: first.Control}).RunAll(ctx, first.Control.Now()); err == nil {
-			t.Fatalf("the audit returned %+v before its cancellation", report)
+		coordinator := audit.Coordinator{Transport: first.Transport, Index: first.Index, Control: interruptedControl{first.Control}}
+		if _, err := coordinator.RunAll(t.Context(), first.Control.Now()); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the error of the audit is %v, expected %v", err, context.Canceled)
 		}
 		f.Crash(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
 		f.WaitUntilReady()
 		time.Sleep(5 * time.Second)
-		for _, expectedReadCount := range []float64{largeCount, largeCount + 5} { // The second audit is a new one.
+		for _, expectedReadCount := range []float64{1, 6} { // The second audit is a new one.
 			previousCount := f.countAuditedKeys(f.ListNodes()...)
 			report, err := callAdmin(f, 1, adminapi.Audit, adminapi.Empty{})
-			if readCount := f.countAuditedKeys(f.ListNodes()...) - previousCount; err != nil || report.KeyCount != largeCount+5 || readCount != expectedReadCount {
-				t.Fatalf("the audit read %v keys and returned %+v, %v; expected %v keys", readCount, report, err, expectedReadCount)
+			readCount := f.countAuditedKeys(f.ListNodes()...) - previousCount
+			if err != nil || report.KeyCount != 6 || report.DanglingCount != 1 || readCount != expectedReadCount {
+				t.Fatalf("the audit read %v keys and returned %+v, %v; expected %v of 6 keys, and 1 dangling entry", readCount, report, err, expectedReadCount)
 			}
 		}
 	})
