@@ -84,7 +84,7 @@ func TestEverySiteReportsAFailedLinkBetweenTwoSitesAlike(t *testing.T) {
 
 func TestRangeBehindAFailedLinkHasItsLeadersStatus(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
-		for _, key := range []string{"a", "b"} { // The second range lists the second split.
+		for _, key := range []string{"a", "z"} { // The second range lists the second split.
 			call(f, adminapi.SplitRanges, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{key}})
 		}
 		time.Sleep(10 * time.Second)

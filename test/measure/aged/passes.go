@@ -86,6 +86,7 @@ func measureResumption(ctx context.Context, c *harness.Cluster, runAudit func(co
 	if err != nil {
 		return err
 	}
+	c.Nodes = c.Describe().Nodes // They have new process IDs.
 	for err = runAudit(ctx); err != nil && timing.Sleep(ctx, time.Second); {
 		err = runAudit(ctx)
 	}
