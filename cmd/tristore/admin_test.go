@@ -132,3 +132,14 @@ func TestPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanSizesTheMetadataOf100BillionObjects(t *testing.T) {
+	output, _, err := executeCommand(strings.Fields("plan --json --nodes-per-site 13 --drives-per-node 100 --drive-size 10TB --trials 1 --stored 16PB")...)
+	var report planReport
+	if err := errors.Join(err, json.Unmarshal([]byte(output), &report)); err != nil {
+		t.Fatal(err)
+	}
+	if report.ObjectCount != 100e9 || report.IndexStoreBytes != 3.6e12 || report.RangeCount/10_000 != 5 || report.PassSeconds > 12*3600 {
+		t.Errorf("the plan is %s, expected 100 billion objects in four cells, with 3.6 TB per store and over 50,000 ranges", output)
+	}
+}

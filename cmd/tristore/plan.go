@@ -62,6 +62,7 @@ type planReport struct {
 	RepackBacklogBytes uint64 `json:"repack_backlog_bytes"`
 	IngestShardBytes   uint64 `json:"ingest_shard_bytes"`
 	twoSiteEstimate
+	metadataPlan
 }
 
 func newPlanCommand() *cobra.Command {
@@ -99,7 +100,7 @@ Rebuild times are extrapolated lower bounds for full drives.`,
 	flags.IntVar(&values.scenario.RepackGroupWidth, "repack-group-width", 0, "63, 96 or 144, or the group width for no wide groups; 0 selects the default")
 	flags.TextVar(&values.objectSize, "object-size", config.Size(160_000), "mean `size` of an object")
 	flags.Float64Var(&values.putRate, "put-rate", 0, "mean PUTs per second of a day, for the repacking backlog and the days of writes without a site")
-	flags.TextVar(&values.storedSize, "stored", config.Size(0), "`size` of the objects that are stored when a site goes down")
+	flags.TextVar(&values.storedSize, "stored", config.Size(0), "`size` of the stored objects, for the space in a site outage and for the metadata, which is otherwise that of a full cluster")
 	flags.IntVar(&values.scenario.FailedDriveCount, "failed-drives", 0, "drives that fail during the outage (default 2.5% of the other two sites, rounded up)")
 	flags.IntVar(&values.scenario.TrialCount, "trials", 100_000, "Monte Carlo trials")
 	flags.Uint64Var(&values.seed, "seed", 1, "seed of the placement and of the trials")
@@ -147,6 +148,7 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 	bytesPerMs := f.putRate * float64(f.objectSize) / 1000
 	return planReport{
 		twoSiteEstimate: f.estimateTwoSiteWrites(estimate.IngestWidth, float64(objectBytes-uint64(f.storedSize))*packedRatio),
+		metadataPlan:    newMetadataPlan(cmp.Or(uint64(f.storedSize), objectBytes), uint64(f.objectSize), estimate.CellCount, f.settings),
 		PaddingBytes:    estimate.UsableBytes - objectBytes, ParityBytes: uint64(shardBytes) - estimate.UsableBytes,
 		IngestCode: ingestGeometry.String(), IngestGroupCount: estimate.IngestGroupCount, IngestProbability: estimate.IngestRisk.AnyUnreadable,
 		RepackBacklogBytes: uint64(bytesPerMs * float64(2*f.settings.RepackAgeMs)),
@@ -205,5 +207,6 @@ func printPlan(output io.Writer, report planReport) {
 	}
 	fields.addField("  Expected share of objects", "%.2g", report.UnreadableFraction)
 	report.addRebuildFields(fields)
+	report.addMetadataFields(fields)
 	fields.flush()
 }

@@ -30,22 +30,16 @@ func Main() {
 	harness.AddFlags(&options, devcluster.DefaultNodesPerSite, 1)
 	flag.IntVar(&options.IndexCells, "index-cells", 1, "index cells, of nine stores each")
 	flag.TextVar(&options.MemoryLimit, "memory-limit", config.Size(2<<30), "memory of each process")
+	subject := flag.String("subject", "ranges", "ranges (calls that visit all), rows (passes and undelete), control (its snapshot), or store (its purge)")
 	rangeCount := flag.Int("ranges", 56_000, "index ranges in the bucket")
-	rowCount := flag.Int("rows", 0, "unless zero, write this many rows into the ranges, and time the jobs that visit every key")
-	deletionCount := flag.Int("deletions", 100_000, "with -rows, the objects that are deleted and undeleted")
+	rowCount := flag.Int("rows", 10_000_000, "index rows, for the subjects rows and store")
+	deletionCount := flag.Int("deletions", 100_000, "objects that are deleted and undeleted, for the subject rows")
+	extentCount := flag.Int("extents", 1<<20, "rows of the extent table, for the subject control")
+	tableCount := flag.Int("tables", 28_000, "files of the store, for the subject store")
 	pause := flag.Duration("pause", 5*time.Second, "idle time before each operation, in which the ranges become quiescent")
 	settleTimeout := flag.Duration("settle-timeout", 5*time.Minute, "longest wait for the checkpoints and snapshots that follow the splits")
-	harness.RunMain(&options, func(ctx context.Context) error {
-		if *rangeCount < 1 {
-			return fmt.Errorf("-ranges is %d, expected at least 1", *rangeCount)
-		}
-		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error {
-			if *rowCount > 0 {
-				if err := measurePasses(ctx, c, *rowCount, *rangeCount); err != nil {
-					return err
-				}
-				return measureUndelete(ctx, c, options.Executable, *deletionCount, *rangeCount)
-			}
+	scenarios := map[string]func(context.Context, *harness.Cluster) error{
+		"ranges": func(ctx context.Context, c *harness.Cluster) error {
 			steps, err := prepareRanges(ctx, c, *rangeCount)
 			if err != nil {
 				return err
@@ -54,7 +48,25 @@ func Main() {
 				return err
 			}
 			return measureSteps(ctx, c, steps, *pause)
-		})
+		},
+		"rows": func(ctx context.Context, c *harness.Cluster) error {
+			if err := measurePasses(ctx, c, *rowCount, *rangeCount); err != nil {
+				return err
+			}
+			return measureUndelete(ctx, c, options.Executable, *deletionCount, *rangeCount)
+		},
+		"control": func(ctx context.Context, c *harness.Cluster) error { return measureControl(ctx, c, *extentCount) },
+	}
+	harness.RunMain(&options, func(ctx context.Context) error {
+		switch {
+		case min(*rangeCount, *rowCount, *deletionCount, *extentCount, *tableCount) < 1:
+			return errors.New("expected -ranges, -rows, -deletions, -extents and -tables of at least 1")
+		case *subject == "store":
+			return measureStore(ctx, options.DataDirectory, *tableCount, *rowCount)
+		case scenarios[*subject] == nil:
+			return fmt.Errorf("-subject is %q, expected ranges, rows, control or store", *subject)
+		}
+		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error { return scenarios[*subject](ctx, c) })
 	})
 }
 
