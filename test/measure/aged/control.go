@@ -54,12 +54,13 @@ func measureControl(ctx context.Context, c *harness.Cluster, extentCount int) er
 		return err
 	}
 	c.Nodes = c.Describe().Nodes
-	used, err := measureUsage(ctx, c, func(ctx context.Context) error { return waitForControlReplica(ctx, c.Nodes[memberIndex]) })
-	if err != nil {
+	startTime = time.Now()
+	if err := waitForControlReplica(ctx, c.Nodes[memberIndex]); err != nil {
 		return err
 	}
-	log.Printf("an empty store of control has its rows after %.1f s, in %.0f MB of tables; CPU %.1f s; at most %.0f s for 16 million extents",
-		used.duration.Seconds(), float64(sumTableBytes(directory))/1e6, used.totalSeconds, used.duration.Seconds()*max(1, targetExtentCount/float64(extentCount)))
+	seconds := time.Since(startTime).Seconds()
+	log.Printf("an empty store of control has its rows after %.1f s, in %.0f MB of tables; at most %.0f s for 16 million extents",
+		seconds, float64(sumTableBytes(directory))/1e6, seconds*max(1, targetExtentCount/float64(extentCount)))
 	return measureSteps(ctx, c, []step{{"admin status", listingTarget, func(ctx context.Context) error {
 		_, err := adminapi.GetStatus.Call(ctx, c.NewAdminClient(), adminapi.Empty{})
 		return err

@@ -46,35 +46,52 @@ func formatRowKey(number int) []byte {
 
 func purgeStore(ctx context.Context, directory string, tableCount, rowsPerTable int) (duration time.Duration, byteCount int64, err error) {
 	directory = filepath.Join(directory, "store")
+	// A store that was opened with its tables has them in its MANIFEST, as after years.
+	err = withStore(directory, func(store *pebblestore.Store) error { return ingestTables(ctx, store, directory, tableCount, rowsPerTable) })
+	if err != nil {
+		return 0, 0, err
+	}
+	err = withStore(directory, func(store *pebblestore.Store) (err error) {
+		deletions := store.Database().NewBatch()
+		for number := 0; number < tableCount*rowsPerTable && err == nil; number += 100 {
+			err = deletions.Delete(formatRowKey(number), nil)
+		}
+		if err := errors.Join(err, store.Commit(deletions, pebble.NoSync)); err != nil {
+			return err
+		}
+		byteCount = sumTableBytes(directory)
+		startTime := time.Now()
+		err = store.Purge(ctx)
+		duration = time.Since(startTime)
+		return err
+	})
+	return duration, byteCount, errors.Join(err, os.RemoveAll(directory))
+}
+
+func withStore(directory string, use func(*pebblestore.Store) error) error {
 	store, err := pebblestore.Open(pebblestore.Config{
 		FS: vfs.Default, Directory: directory, CacheBytes: 128 << 20, MemTableBytes: 32 << 20, Logger: slog.New(slog.DiscardHandler),
 	}, func(*pebblestore.Store) error { return nil })
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
-	defer func() { err = errors.Join(err, store.Close(), os.RemoveAll(directory)) }()
+	return errors.Join(use(store), store.Close())
+}
+
+func ingestTables(ctx context.Context, store *pebblestore.Store, directory string, tableCount, rowsPerTable int) error {
 	var paths []string
 	for tableIndex := range tableCount {
 		paths = append(paths, filepath.Join(directory, fmt.Sprintf("%d.ingested", tableIndex)))
 		if err := writeTable(store.Database(), paths[tableIndex], tableIndex*rowsPerTable, rowsPerTable); err != nil {
-			return 0, 0, err
+			return err
 		}
 	}
 	for chunk := range slices.Chunk(paths, 500) {
 		if err := store.Database().Ingest(ctx, chunk); err != nil {
-			return 0, 0, err
+			return err
 		}
 	}
-	deletions := store.Database().NewBatch()
-	for number := 0; number < tableCount*rowsPerTable && err == nil; number += 100 {
-		err = deletions.Delete(formatRowKey(number), nil)
-	}
-	if err := errors.Join(err, store.Commit(deletions, pebble.NoSync)); err != nil {
-		return 0, 0, err
-	}
-	byteCount, startTime := sumTableBytes(directory), time.Now()
-	err = store.Purge(ctx)
-	return time.Since(startTime), byteCount, err
+	return nil
 }
 
 func writeTable(database *pebble.DB, path string, firstNumber, rowCount int) error {
