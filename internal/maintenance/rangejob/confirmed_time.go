@@ -15,7 +15,7 @@ import (
 // read in at most one round, so it expires nothing.
 func scheduleWithConfirmedTime(runner *maintenance.Runner, task string, job func(ctx context.Context, now time.Time) error) {
 	var lastTime time.Time
-	runner.Schedule(task, runner.JobFailures.Monitor(task, func(ctx context.Context) error {
+	runner.Schedule(task, func(ctx context.Context) error {
 		previousTime := lastTime
 		lastTime = runner.Clock.Now()
 		switch {
@@ -26,5 +26,5 @@ func scheduleWithConfirmedTime(runner *maintenance.Runner, task string, job func
 		default:
 			return job(ctx, previousTime)
 		}
-	}))
+	})
 }

@@ -2,7 +2,6 @@ package rangejob
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -54,36 +53,6 @@ func TestBriefJumpOfTheClusterTimeReachesNoJob(t *testing.T) {
 		runner.Close()
 		if roundCount < 30 {
 			t.Errorf("the job ran %d times, expected at least 30", roundCount)
-		}
-	})
-}
-
-func TestJobThatKeepsFailingIsReportedUntilItSucceeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := indextest.NewSource(1)
-		source.ModifyHeader(func(header *clusterpb.Header) { header.Settings = cluster.DefaultSettings() })
-		failures := new(maintenance.JobFailures)
-		runner := maintenance.NewRunner(maintenance.Dependencies{Source: source, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler), JobFailures: failures})
-		defer runner.Close()
-		results := make(chan error)
-		scheduleWithConfirmedTime(runner, "expire", func(ctx context.Context, _ time.Time) error {
-			select {
-			case err := <-results:
-				return err
-			case <-ctx.Done():
-				return nil
-			}
-		})
-		timeout := errors.New("timeout")
-		for i, round := range []struct {
-			err      error
-			expected []string
-		}{{timeout, nil}, {nil, nil}, {timeout, nil}, {timeout, []string{"expire: timeout"}}, {cluster.ErrDeletionsSuspended, nil}} {
-			results <- round.err
-			synctest.Wait()
-			if actual := failures.List(); !slices.Equal(actual, round.expected) {
-				t.Errorf("the failures after round %d are %q, expected %q", i, actual, round.expected)
-			}
 		}
 	})
 }
@@ -183,6 +152,7 @@ func TestFailingAndHungPassesAreReportedAndStopNoOther(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, release.RangeJobs)
+			f.Source.ModifyHeader(func(header *clusterpb.Header) { header.Settings.CollectionIntervalMs = time.Minute.Milliseconds() })
 			f.dueMs = time.Now().Add(-PassDeadline).UnixMilli()
 			var passCount atomic.Int32
 			f.runPass = func(ctx context.Context, startKey string) error {
@@ -193,8 +163,8 @@ func TestFailingAndHungPassesAreReportedAndStopNoOther(t *testing.T) {
 				return nil
 			}
 			reported := make(chan string)
-			time.AfterFunc(9*time.Second, func() { reported <- strings.Join(f.failures.List(), "; ") })
-			f.runJob(10 * time.Second)
+			time.AfterFunc(8*time.Minute, func() { reported <- strings.Join(f.failures.List(), "; ") })
+			f.runJob(8*time.Minute + time.Second)
 			if actual := <-reported; !strings.Contains(actual, expected) || passCount.Load() != rangeCount-1 {
 				t.Errorf("the failures are %q after %d passes, expected %q after %d", actual, passCount.Load(), expected, rangeCount-1)
 			}

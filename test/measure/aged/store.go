@@ -23,8 +23,8 @@ import (
 // A store of 100 billion objects in four cells.
 const targetStoreBytes, targetTableCount = 3.6e12, 112_000
 
-// measureStore times the purge of one store after the deletion of 1% of its rows: once with tableCount tables of one
-// row, and once with rowCount rows in large tables.
+// measureStore times the purge of one store: once with tableCount tables of one row, and once after the deletion
+// of 1% of rowCount rows in large tables.
 func measureStore(ctx context.Context, directory string, tableCount, rowCount int) error {
 	const rowsPerLargeTable = 200_000
 	duration, _, err := purgeStore(ctx, directory, tableCount, 1)
@@ -53,7 +53,8 @@ func purgeStore(ctx context.Context, directory string, tableCount, rowsPerTable 
 	}
 	err = withStore(directory, func(store *pebblestore.Store) (err error) {
 		deletions := store.Database().NewBatch()
-		for number := 0; number < tableCount*rowsPerTable && err == nil; number += 100 {
+		// Deletions in the small tables would merge them.
+		for number := 0; number < tableCount*rowsPerTable && rowsPerTable > 1 && err == nil; number += 100 {
 			err = deletions.Delete(formatRowKey(number), nil)
 		}
 		if err := errors.Join(err, store.Commit(deletions, pebble.NoSync)); err != nil {
