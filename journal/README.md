@@ -363,6 +363,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Local parity](local-parity.md)
 - [The index behind 200 gateways](many-gateways.md)
 - [Calls that visit every range](many-ranges.md)
+- [Jobs that visit every key](range-jobs.md)
+- [Undelete, recovery and manifests at 100 billion objects](recovery-at-scale.md)
 - [MD5 for the ETag](md5.md)
 - [Recovering the metadata from the data drives](metadata-recovery.md)
 - [The change log continues without control](spare-log-extents.md)
