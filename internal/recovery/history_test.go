@@ -90,7 +90,7 @@ func TestRepeatedAndReorderedBatchesGiveTheLatestRows(t *testing.T) {
 				err = cmp.Or(err, h.addChangeSet(messages[index], 0))
 			}
 			actual := map[string]string{}
-			span := backup.IndexSchema.ListRowSpans(nil)[0]
+			span := listVersionSpans(&backuppb.KeySpan{})[0]
 			err = cmp.Or(err, h.scanLatest(t.Context(), base, nil, span, func(key, value []byte) { actual[string(key)] = string(value) }))
 			if _, gaps := h.assessLog(); !maps.Equal(actual, expected) || len(gaps) > 0 {
 				t.Errorf("seed %d: the rows are %q with gaps %v, expected %q", seed, actual, gaps, expected)
@@ -148,7 +148,7 @@ func findLastDeletions(t *testing.T, messages [][]byte) map[string]string {
 			deletedValues[string(row.key)] = string(row.value)
 			return nil
 		}
-		return cmp.Or(err, h.scanLatest(t.Context(), base, nil, backup.IndexSchema.ListRowSpans(nil)[0], func(_, _ []byte) {}))
+		return cmp.Or(err, h.scanLatest(t.Context(), base, nil, listVersionSpans(&backuppb.KeySpan{})[0], func(_, _ []byte) {}))
 	})
 	return deletedValues
 }

@@ -47,7 +47,9 @@ func formatRowKey(number int) []byte {
 func purgeStore(ctx context.Context, directory string, tableCount, rowsPerTable int) (duration time.Duration, byteCount int64, err error) {
 	directory = filepath.Join(directory, "store")
 	// A store that was opened with its tables has them in its MANIFEST, as after years.
-	err = withStore(directory, func(store *pebblestore.Store) error { return ingestTables(ctx, store, directory, tableCount, rowsPerTable) })
+	err = withStore(directory, func(store *pebblestore.Store) error {
+		return ingestTables(ctx, store, directory, tableCount, rowsPerTable)
+	})
 	if err != nil {
 		return 0, 0, err
 	}
