@@ -405,6 +405,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Replica states and the structure of package replication](replica-states.md)
 - [Verifying a restarted replica](replica-verification.md)
 - [Restarting with a disk that may be old](restart-protocol.md)
+- [Witnesses on other nodes](node-witnesses.md)
 - [Proving that a store is current](rollback-evidence.md)
 - [Following the runbooks](runbooks.md)
 - [Round trips and slow clients in S3 operations](s3-operations.md)

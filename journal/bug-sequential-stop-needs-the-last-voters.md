@@ -11,7 +11,7 @@ The last five voters, a site and two more, had recorded the first four as absent
 The first four are proved, but an election needs six.
 
 ## Fix
-Open. Every rule that serves this run from the voters' disks returns old values in another run, which now waits:
+[Stop records](node-witnesses.md#stop-records) on storage nodes fix it for clean stops. Every rule that serves this run from the voters' disks returns old values in another run, which now waits:
 
 1. The nodes stop in the same way. The last site and one of the two voters are copied.
 2. The last five start, are [attested](../docs/operations.md#a-group-waits-for-an-attestation) truthfully, and commit a write.
@@ -25,11 +25,11 @@ The eight running voters have the same disks in both runs, whatever a clean stop
 | The same, only for a store with a marker of a clean stop, and if no voter has a later term | Not built. It assumes that a restarted store commits only with a sixth voter, which would remember. An attestation needs none, so the run above meets both conditions. |
 | The marker, and no attestation of five stores that have it | Not built. Five survivors of a lost site and drive could then never serve again after a clean restart. |
 
-The earlier fix stays, because an old value is worse than a wait. Service resumes when the voter returns, also with an empty store, or after `attest`.
+The earlier fix stays, because an old value is worse than a wait. Without stop records, service resumes when the voter returns, also with an empty store, or after `attest`.
 
 ## Test
-`TestEightVotersServeAfterSequentialStop` is expected to fail. `TestAbsentVotersDoNotProveARestoredSiteAndVoter` has both runs with a restore, and `scripts/check-mutations` applies the first attempt to it.
+`TestEightVotersServeAfterSequentialStop` and `TestStopWitnessesFindTheResumptionOfARestoredSiteAndVoter`. `TestAbsentVotersDoNotProveARestoredSiteAndVoter` has both runs with a restore, and `scripts/check-mutations` applies the first attempt to it.
 `TestLastVoterOrAttestationRestoresServiceAfterSequentialStop` covers the three remedies.
 
 ## Cost
-None, since no rule has changed.
+The first commit after such a stop waits for storage nodes in two sites.

@@ -1,6 +1,6 @@
 # Proving that a store is current
 
-The rule of release 0.5.0 is under [Two sites prove no store](#two-sites-prove-no-store). The sections before it describe 0.3.0 and 0.4.0.
+The rule of release 0.5.0 is under [Two sites prove no store](#two-sites-prove-no-store). [Witnesses on other nodes](node-witnesses.md) end three of its waits. The sections before it describe 0.3.0 and 0.4.0.
 
 ## Problem
 
@@ -202,8 +202,8 @@ No test resumes a real virtual machine. The tests script the other side of the p
 ## Limits
 
 - A site and a machine are restored, the commit was on five voters, and the fifth is unreachable: 832 scenarios of the model. The copies must be from the moment at which the other four failed, or from before an attestation of the five.
-  It looks like a power loss that one machine has not survived. Witnesses on storage nodes could end it, and the two remaining waits with five and eight voters.
-- A store pins all the peers that follow it, or none. A learner, or a former voter whose subscription has not ended, is a sixth one during the outage of a site, so two voters that restart then wait. Real processes showed this 9 s after a former voter had returned.
+  It looks like a power loss that one machine has not survived.
+- A store pins all the peers that follow it, or none. A learner, or a former voter whose subscription has not ended, is a sixth one during the outage of a site, so the pins do not prove two voters that restart then. Real processes showed this 9 s after a former voter had returned.
   Pinning only the voters was not built: the store would ignore its learners, and a new leader that its descriptor lacks.
 - The model has no lag, and assumes that the voters of a commit hear each other. In the code, witnesses lag by up to 2 s, and the longest log campaigns first.
 - Simultaneous copies of more than a site and a machine look like a power loss.

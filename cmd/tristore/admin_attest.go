@@ -20,16 +20,20 @@ import (
 const attestTimeout = 15 * time.Second
 
 func newAttestCommand(flags *adminFlags) *cobra.Command {
-	var isConfirmed, acceptDataLoss bool
+	var isConfirmed, acceptDataLoss, releasesWitnesses bool
 	var lostNodeNames []string
 	command := &cobra.Command{
 		Use: "attest NODE...", Short: "Restore a quorum by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
 		Long: `Restore a quorum by attesting that the nodes' disks were not rolled back.
 
-A restarted store proves that it is current by witnesses in all three sites, or by witnesses in two
-sites that have kept running. Without them it may have been restored from a copy, so its groups wait,
+A restarted store proves that it is current by voters in all three sites, or by witnesses that
+have kept running. Without them it may have been restored from a copy, so its groups wait,
 and 'tristore admin health' prints this command with the nodes to name. Do not attest a node whose
 index directory was restored from a snapshot or a backup: that can lose acknowledged writes.
+
+After a site outage, a store may also wait for its witnesses, which this command then names. Start
+them. If that is impossible, add --without-witnesses, and discard every earlier snapshot of the node:
+the witnesses would not notice its restore.
 
 A store that is known to be rolled back is refused, and a contradicted replica stays stopped, unless
 you add --accept-data-loss. That is a metadata recovery from the rows of the running voters: it replaces
@@ -54,7 +58,7 @@ It uses the admin certificate in the security directory, and works without a con
 			if len(lostNodeNames) > 0 {
 				return errors.New("--lost needs --accept-data-loss")
 			}
-			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names)
+			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names, releasesWitnesses)
 			if flags.printJSON {
 				return errors.Join(err, writeJSON(command.OutOrStdout(), map[string]any{"confirmed_replicas": confirmedCounts}))
 			}
@@ -68,6 +72,7 @@ It uses the admin certificate in the security directory, and works without a con
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the disks were not rolled back")
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "continue with stores that are known to lack acknowledged writes")
+	command.Flags().BoolVar(&releasesWitnesses, "without-witnesses", false, "stop waiting for witnesses that cannot be started")
 	addLostFlag(command, flags, &lostNodeNames)
 	return command
 }
@@ -89,7 +94,7 @@ func quoteShellWord(word string) string {
 }
 
 // attestNodes returns the number of confirmed replicas of each node that answered.
-func attestNodes(ctx context.Context, configPath string, names []string) (map[string]int, error) {
+func attestNodes(ctx context.Context, configPath string, names []string, releasesWitnesses bool) (map[string]int, error) {
 	cluster, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
@@ -114,7 +119,7 @@ func attestNodes(ctx context.Context, configPath string, names []string) (map[st
 	var errs []error
 	for _, node := range nodes {
 		ctx, cancel := context.WithTimeout(ctx, attestTimeout)
-		count, err := admin.Attest(ctx, transport, node.ID())
+		count, err := admin.Attest(ctx, transport, node.ID(), releasesWitnesses)
 		cancel()
 		if err != nil {
 			errs = append(errs, fmt.Errorf("attest %s: %w", node.Name, err))

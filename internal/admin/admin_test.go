@@ -294,7 +294,7 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 		}
 
 		nodeID := f.ListNodeIDs(restarted)[0]
-		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID); err == nil {
+		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID, false); err == nil {
 			f.t.Error("a node attested another node")
 		}
 		if named := f.FindAttestation(call(f, adminapi.GetStatus, adminapi.Empty{}), nil); !slices.Equal(named, []int{restarted}) {
@@ -307,7 +307,7 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 			},
 		})
 		defer transport.Close()
-		if count, err := admin.Attest(f.t.Context(), transport, nodeID); count != 2 || err != nil {
+		if count, err := admin.Attest(f.t.Context(), transport, nodeID, false); count != 2 || err != nil {
 			f.t.Fatalf("attested %d replicas, expected 2: %v", count, err)
 		}
 		reader := f.NewS3Client(11)

@@ -75,7 +75,7 @@ type Config struct {
 	// IsStopping reports whether the node has begun to shut down.
 	IsStopping func() bool
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
-	AttestStores func() (int, error)
+	AttestStores func(releasesWitnesses bool) (int, error)
 	Now          func() time.Time
 	Logger       *slog.Logger
 }

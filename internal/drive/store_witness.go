@@ -2,6 +2,7 @@ package drive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -44,7 +45,7 @@ func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte)) {
 	var reads sync.WaitGroup
 	for _, filesystem := range w.Directories {
 		reads.Go(func() {
-			if record := readWitnessRecord(filesystem, storeID); record != nil {
+			if record, err := readWitnessRecord(filesystem, formatWitnessFileName(storeID)); err == nil {
 				visit(record)
 			}
 		})
@@ -52,10 +53,10 @@ func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte)) {
 	reads.Wait()
 }
 
-func readWitnessRecord(filesystem drivefs.FS, storeID uint64) []byte {
-	file, err := filesystem.Open(formatWitnessFileName(storeID), drivefs.ModeRead)
+func readWitnessRecord(filesystem drivefs.FS, name string) ([]byte, error) {
+	file, err := filesystem.Open(name, drivefs.ModeRead)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer file.Close()
 	block := buffer.Get(BlockSize)
@@ -63,9 +64,9 @@ func readWitnessRecord(filesystem drivefs.FS, storeID uint64) []byte {
 	byteCount, err := file.ReadAt(block.Bytes, 0)
 	if err != nil || byteCount != BlockSize || !bytes.HasPrefix(block.Bytes, []byte(witnessMagic)) ||
 		binary.LittleEndian.Uint32(block.Bytes[witnessChecksumOffset:]) != crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable) {
-		return nil
+		return nil, cmp.Or(err, fmt.Errorf("witness file %s is corrupt", name))
 	}
-	return bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]])
+	return bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]]), nil
 }
 
 // WriteRecord writes record, of at most 255 bytes, to one random drive, so that the drives share the syncs.
@@ -77,13 +78,13 @@ func (w *StoreWitness) WriteRecord(storeID uint64, record []byte) {
 	reports := service.Reports()
 	for _, index := range rand.Perm(len(reports)) {
 		opened, err := service.findDrive(reports[index].Id)
-		if err == nil && reports[index].Failure == "" && opened.classifyWriteError(writeWitnessRecord(opened.filesystem, storeID, record)) == nil {
+		if err == nil && reports[index].Failure == "" && opened.classifyWriteError(writeWitnessRecord(opened.filesystem, formatWitnessFileName(storeID), record)) == nil {
 			return
 		}
 	}
 }
 
-func writeWitnessRecord(filesystem drivefs.FS, storeID uint64, record []byte) error {
+func writeWitnessRecord(filesystem drivefs.FS, name string, record []byte) error {
 	block := buffer.Get(BlockSize)
 	defer block.Release()
 	clear(block.Bytes)
@@ -91,5 +92,5 @@ func writeWitnessRecord(filesystem drivefs.FS, storeID uint64, record []byte) er
 	block.Bytes[witnessLengthOffset] = byte(len(record))
 	copy(block.Bytes[witnessRecordOffset:], record)
 	binary.LittleEndian.PutUint32(block.Bytes[witnessChecksumOffset:], crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable))
-	return overwriteFile(filesystem, formatWitnessFileName(storeID), block.Bytes)
+	return overwriteFile(filesystem, name, block.Bytes)
 }

@@ -222,6 +222,7 @@ func (n *Node) startClients() (err error) {
 	n.addCloser(n.identity.Close)
 	n.Control.Start(n.Transport)
 	n.addCloser(n.Control.Close)
+	n.serveWitness()
 	n.prober = newConnectivityProber(n.Transport, n.Control)
 	n.Drives = drive.NewClient(n.Transport)
 	n.flowPolicy = n.newFlowPolicy()

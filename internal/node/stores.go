@@ -50,8 +50,11 @@ func (n *Node) findContradiction() controlpb.Contradiction {
 	return controlpb.Contradiction_CONTRADICTION_NONE
 }
 
-func (n *Node) attestStores() (confirmedCount int, err error) {
+func (n *Node) attestStores(releasesWitnesses bool) (confirmedCount int, err error) {
 	for _, host := range n.listHosts() {
+		if releasesWitnesses {
+			err = errors.Join(err, host.ReleaseWitnesses())
+		}
 		count, attestError := host.AttestStore()
 		confirmedCount += count
 		err = errors.Join(err, attestError)

@@ -138,6 +138,9 @@ const Policies = Release050
 // Feeds adds the outboxes of ranges with their commands and reads, the feeds and notification rules of buckets, and feed_retention.
 const Feeds = Release050
 
+// NodeWitnesses adds the methods witness.Register and witness.Resumption, and the witnesses that a store's state names.
+const NodeWitnesses = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

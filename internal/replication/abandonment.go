@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tristore/tristore/internal/replication/logstore"
@@ -53,7 +52,8 @@ func (h *Host) AbandonReplicas(matches func(*Descriptor) bool) error {
 			h.witness.evidence.forgetRollback()
 		}
 		if h.witness.isStoreAbandoned() {
-			return struct{}{}, h.witness.attestEvidence() // The operator has accepted whatever the store has lost.
+			h.nodeWitnesses.Release() // The operator has accepted whatever the store has lost.
+			return struct{}{}, h.witness.attestEvidence()
 		}
 		return struct{}{}, nil
 	})
@@ -68,9 +68,7 @@ func (w *witness) recordAbandonment() error {
 	e.state.AbandonmentRunId = h.identity.RunId
 	e.state.IsRolledBackAfterAbandonment = false
 	e.needsSync = true // A queued write can hold the previous state.
-	batch := h.store.NewBatch(nil)
-	(&evidenceWrite{state: e.state}).addRows(batch)
-	return h.store.Commit(batch, pebble.Sync)
+	return w.commitState()
 }
 
 // ApplyAbandonedLog starts to apply the rest of an abandoned replica's log, as its election would have, and reports

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication/liveness"
@@ -39,6 +40,8 @@ type Config struct {
 	Observer ChangeObserver
 	// DriveWitness, if set, remembers the store's sync counter outside Directory.
 	DriveWitness DriveWitness
+	// ListWitnessNodes, if set, is nodewitness.Config.ListNodes. Every node that it returns calls nodewitness.Serve.
+	ListWitnessNodes func() []*clusterpb.Node
 
 	// OnReplicaChange, if set, is called when a local replica is loaded or created, and when its
 	// descriptor, leader or state machine changes. Calls are serial and must not block; those for

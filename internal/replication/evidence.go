@@ -32,7 +32,8 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 //   - Rolled back: it lacks a witnessed counter. It is moved aside if its groups can elect leaders
 //     without it. Otherwise it stays, unproved, so that no set of restored copies can empty a group.
 //   - Proved: enough witnesses agree, by one of the rules of package proof. They are voters in all
-//     three sites, or pinned witnesses that have kept running; see witnessPins.
+//     three sites, or pinned witnesses that have kept running; see witnessPins. Other nodes can also
+//     show that it has lost no acknowledged sync, which confirms its replicas; see package nodewitness.
 //   - Unproved: neither. Elections then assume that the store has forgotten entries.
 //
 // A process that resumes from a snapshot of its memory does not restart; see checkResumption.
@@ -101,6 +102,7 @@ func (w *witness) startRun() error {
 	isNewStore := e.runNumber == 1 && !h.groups.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
 	h.pins.pinSets = newWitnessPins(e.state.PinnedWitnesses)
+	h.nodeWitnesses.startRun()
 	return w.syncWithCounter()
 }
 
@@ -245,7 +247,7 @@ func (r *replica) isProvedByAllSites() bool {
 		}
 		witnesses = append(witnesses, witness)
 	}
-	return proof.IsProvedByAllSites(r.descriptor.FindReplica(r.id).GetSite(), witnesses)
+	return proof.IsProvedByAllSites(r.descriptor.FindReplica(r.id).GetSite(), witnesses, h.nodeWitnesses.IsStopFinal())
 }
 
 // isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are
@@ -317,8 +319,10 @@ func (e *evidence) forgetRollback() {
 
 func (w *witness) tickEvidence() {
 	w.evaluateEvidence()
+	w.host.nodeWitnesses.confirmIfIntact()
 	w.recordConfirmations()
 	w.recordAbsentPeers()
 	w.host.pins.updatePins()
+	w.host.nodeWitnesses.updateDemand()
 	w.syncEvidence()
 }

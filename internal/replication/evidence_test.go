@@ -420,7 +420,12 @@ func TestRefilledStoreDoesNotProveStoresRestoredWithIt(t *testing.T) {
 // The pins forbid the commit of node 5, unless an operator attests it.
 // The running voters cannot distinguish this from TestSurvivorRestartsWhileASiteAndAVoterAreDown.
 func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+	t.Run("with registers on nodes 10 to 18", func(t *testing.T) { restoreFifthVoter(t, clusterOptions{nodeCount: 18}) })
+	t.Run("without registers", func(t *testing.T) { restoreFifthVoter(t, withoutRegisters) })
+}
+
+func restoreFifthVoter(t *testing.T, options clusterOptions) {
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		survivors, absent := []uint32{1, 2, 7, 8}, append(listSiteNodes(2), 4)
 		c.put("committed", "old")
 		c.requireConvergence(rootGroupID)
@@ -440,7 +445,9 @@ func TestFourConfirmedVotersAndARestoredOneElectNoLeader(t *testing.T) {
 		c.Network.Heal()
 		c.Start(5)
 		c.requireNoLeader()
-		requireEqual(t, "the restored store is proved", c.Host(5).IsStoreProved(), true)
+		if options.nodeCount == 0 { // Otherwise its registers may contradict it.
+			requireEqual(t, "the restored store is proved", c.Host(5).IsStoreProved(), true)
+		}
 	})
 }
 

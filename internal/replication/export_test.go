@@ -13,3 +13,6 @@ func (h *Host) DamageTermArchive(groupID uint64) error {
 
 // ProveStore stands for evidence that proves the store, rightly or wrongly. Unlike an attestation, it confirms no replica.
 func (h *Host) ProveStore() { h.witness.evidence.isProved.Store(true) }
+
+// IsWaitingForWitnesses reports whether a sync has been waiting for witnesses for some seconds.
+func (h *Host) IsWaitingForWitnesses() bool { return len(h.nodeWitnesses.ListBlockingNodes()) > 0 }

@@ -142,7 +142,10 @@ func (w *logWriter) syncLogWrites(writes []logWrite) error {
 	err := h.witness.syncWithCounter()
 	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
 	h.config.FaultHook.Reach(PointLogAfterSync)
-	return err
+	if err != nil {
+		return err
+	}
+	return h.nodeWitnesses.RecordSync(h.ctx)
 }
 
 func (w *logWriter) completeLogWrites(writes []logWrite, duration time.Duration) {

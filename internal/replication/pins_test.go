@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // partitionAndDiscard ends the present partition, without delivering the messages that it has delayed, and starts another.
@@ -16,10 +18,13 @@ func (c *testCluster) partitionAndDiscard(first, second []uint32) {
 	c.Network.Partition(first, second)
 }
 
-func TestTwoVotersRestartTogetherWhileASiteIsDown(t *testing.T) {
+// withoutRegisters is a cluster below release.NodeWitnesses.
+var withoutRegisters = clusterOptions{configure: func(_ uint32, config *replication.Config) { config.ListWitnessNodes = nil }}
+
+func TestPinnedWitnessesProveTwoVotersThatRestartTogether(t *testing.T) {
 	for _, delay := range []time.Duration{0, 500 * time.Millisecond, evidenceDelay} {
 		t.Run(fmt.Sprint("stopped ", delay, " apart"), func(t *testing.T) {
-			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+			runCluster(t, withoutRegisters, func(t *testing.T, c *testCluster) {
 				c.Crash(listSiteNodes(2)...)
 				for index, pair := range [][]uint32{{1, 4}, {1, 2}, {5, 8}, {7, 8}, {7, 8}} {
 					c.put("key", fmt.Sprint(index))
@@ -38,7 +43,7 @@ func TestTwoVotersRestartTogetherWhileASiteIsDown(t *testing.T) {
 
 // A restarted witness may have been restored too, and further restarts of the store do not make it a running one.
 func TestRestartedWitnessIsNotPinnedByAnUnprovedStore(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+	runCluster(t, withoutRegisters, func(t *testing.T, c *testCluster) {
 		c.Crash(listSiteNodes(2)...)
 		time.Sleep(evidenceDelay)
 		c.Crash(listSiteNodes(0)...)
@@ -63,7 +68,7 @@ func runWithShiftedPartition(t *testing.T, test func(t *testing.T, c *testCluste
 	})
 }
 
-// The four witnesses prove the copies, which is right only because the five other voters could commit nothing.
+// The four witnesses confirm the copies, which is right only because the five other voters could commit nothing.
 func TestTwoRestoredVotersLoseNoCommitWhileASiteIsDown(t *testing.T) {
 	runWithShiftedPartition(t, func(t *testing.T, c *testCluster, copies diskCopies) {
 		for range 200 {
@@ -87,7 +92,7 @@ func TestTwoRestoredVotersLoseNoCommitWhileASiteIsDown(t *testing.T) {
 func TestSuspensionEndsWithAnotherVoterOrAnAttestation(t *testing.T) {
 	for name, applyRemedy := range map[string]func(*testCluster){
 		"sixth voter": func(c *testCluster) { c.partitionAndDiscard([]uint32{1, 4, 3, 6, 9, 2}, []uint32{7, 5, 8}) },
-		"attestation": func(c *testCluster) { c.attestStores(1, 4) },
+		"attestation": func(c *testCluster) { c.releaseWitnesses(1, 4); c.attestStores(1, 4) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithShiftedPartition(t, func(_ *testing.T, c *testCluster, _ diskCopies) {
@@ -126,24 +131,6 @@ func TestStoreRejoinsAfterItsPinnedWitnessesWereReplaced(t *testing.T) {
 	})
 }
 
-// restartTwoVotersAfterAChangeOfVoters replaces node 1 by node 10, stops site 2, and restarts two voters after delay.
-func restartTwoVotersAfterAChangeOfVoters(t *testing.T, delay time.Duration) {
-	runCluster(t, clusterOptions{nodeCount: 18}, func(_ *testing.T, c *testCluster) {
-		c.put("committed", "a")
-		c.setDesiredVoters(2, 3, 4, 5, 6, 7, 8, 9, 10)
-		c.requireConvergence(rootGroupID)
-		c.Crash(listSiteNodes(2)...)
-		time.Sleep(delay)
-		c.Crash(2, 4)
-		c.Start(2, 4)
-		c.requireValue("committed", "a")
-	})
-}
-
-func TestFormerVoterStopsPreventingPins(t *testing.T) {
-	restartTwoVotersAfterAChangeOfVoters(t, 25*time.Second)
-}
-
 // Node 3 was replaced by node 12 and returns with site 2. It is a fifth peer of nodes 1 and 4, but has replaced no witness.
 func TestFormerVoterReleasesNoPins(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
@@ -155,23 +142,17 @@ func TestFormerVoterReleasesNoPins(t *testing.T) {
 		c.Network.Partition([]uint32{3, 6, 9, 12}, listNodesOfSites(0, 1))
 		time.Sleep(evidenceDelay)
 		c.partitionAndDiscard([]uint32{1, 4, 3, 6, 9, 12}, []uint32{7, 2, 5, 8})
-		copies := c.copyDisks(1, 4)
 		c.Start(3)
-		expected := "old"
-		for range 200 {
-			time.Sleep(50 * time.Millisecond)
-			for _, nodeID := range []uint32{1, 4, 6, 9, 12} {
-				if _, err := proposeCommand(t.Context(), c.Host(nodeID), rootGroupID, "key=new"); err == nil {
-					expected = "new"
-				}
-			}
-		}
-		c.Crash(1, 4, 3, 6, 9, 12)
-		for nodeID, disk := range copies {
-			c.ReplaceDisk(nodeID, disk)
-		}
-		c.partitionAndDiscard(nil, nil)
-		c.Start(1, 4)
-		c.requireValue("key", expected)
+		c.requireNoCommit(1, 4, 6, 9, 12)
+	})
+}
+
+// Nodes 10 to 18 would record the syncs. After a restore of site 2 and node 1, and without node 4, nothing would show the commit.
+func TestReturningSiteCommitsNothingWithOnlyTwoOtherVoters(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 18}, func(_ *testing.T, c *testCluster) {
+		c.Network.Partition(listSiteNodes(2), listNodesOfSites(0, 1))
+		time.Sleep(evidenceDelay)
+		c.partitionAndDiscard([]uint32{1, 4, 3, 6, 9}, []uint32{7, 2, 5, 8})
+		c.requireNoCommit(1, 4, 3, 6, 9)
 	})
 }

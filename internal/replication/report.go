@@ -67,7 +67,7 @@ func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 		return pb.UnreadyReplicas_DIVERGED
 	case !isPublished:
 		return pb.UnreadyReplicas_REFILLING
-	case !r.election.IsConfirmed() || r.host.pins.isSuspended():
+	case !r.election.IsConfirmed() || r.host.pins.isSuspended() || len(r.host.nodeWitnesses.ListBlockingNodes()) > 0:
 		return pb.UnreadyReplicas_UNCONFIRMED
 	case !status.IsVerified:
 		return pb.UnreadyReplicas_UNVERIFIED

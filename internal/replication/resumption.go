@@ -35,8 +35,12 @@ func (d *resumptionDetector) checkResumption(p *peer, witnessed *pb.SyncCounter)
 	if !isLaterSync && !d.isLaterRun(p, witnessed) {
 		return nil
 	}
+	return makeResumptionError(p.nodeID, witnessed)
+}
+
+func makeResumptionError(nodeID uint32, witnessed *pb.SyncCounter) error {
 	return fmt.Errorf("%w: node %d remembers sync %d of run %d, so this process has resumed from a snapshot of its memory",
-		ErrRolledBack, p.nodeID, witnessed.SyncCount, witnessed.RunNumber)
+		ErrRolledBack, nodeID, witnessed.SyncCount, witnessed.RunNumber)
 }
 
 // isLaterRun reports whether p, which has agreed with this run, now remembers a later one.

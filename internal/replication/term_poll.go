@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -69,7 +70,13 @@ func (v *voter) finishPollIfSafe() {
 	if !isFinished {
 		return
 	}
-	if vote != v.getVote() {
+	v.joinGroup(vote)
+}
+
+// joinGroup starts Raft with vote. Its first responses wait for the write.
+func (v *voter) joinGroup(vote election.Vote) {
+	r := v.replica
+	if vote != v.getVote() || r.host.nodeWitnesses.NeedsFirstSync() {
 		r.hardState.Term = vote.Term
 		r.hardState.Vote = vote.CandidateID
 		r.submitWrite(logWrite{hardState: r.hardState})
@@ -121,22 +128,30 @@ func (h *Host) AttestStore() (int, error) {
 		if err := h.witness.attestEvidence(); err != nil {
 			return 0, err
 		}
-		for _, r := range h.replicaTable.ordered {
-			if r.election.IsConfirmed() || !r.may(canRespond) {
-				continue
-			}
-			attestedCount++
-			wasPolling := r.election.IsPolling()
-			r.election.Confirm()
-			if wasPolling {
-				r.startNode()
-				r.probeMembers()
-			}
-			r.storeStatus()
-		}
+		attestedCount = h.confirmReplicas()
 		h.config.Logger.Warn("store attested by an operator", "replica_count", attestedCount)
+		if nodeIDs := h.nodeWitnesses.ListBlockingNodes(); len(nodeIDs) > 0 {
+			return attestedCount, fmt.Errorf("the %s store waits for its witnesses on the nodes with the IDs %v; start them, or see --without-witnesses", h.config.Name, nodeIDs)
+		}
 		return attestedCount, nil
 	})
+}
+
+// confirmReplicas is for a store that has forgotten nothing. It returns the number of replicas that were unconfirmed.
+func (h *Host) confirmReplicas() (confirmedCount int) {
+	for _, r := range h.replicaTable.ordered {
+		if r.election.IsConfirmed() || !r.may(canRespond) {
+			continue
+		}
+		confirmedCount++
+		wasPolling := r.election.IsPolling()
+		r.election.Confirm()
+		if wasPolling {
+			r.voter.joinGroup(r.voter.getVote())
+		}
+		r.storeStatus()
+	}
+	return confirmedCount
 }
 
 func (v *voter) getVote() election.Vote {

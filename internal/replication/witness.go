@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
 	"github.com/tristore/tristore/internal/replication/logstore"
@@ -185,11 +187,29 @@ func (w *witness) recordAbsentPeers() {
 func (r *replica) hasWitnessedQuorum() bool {
 	h := r.host
 	return r.may(canVote) && election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
-		if member.NodeId == h.nodeID {
-			return member.ReplicaId == r.id
-		}
-		return h.peerTable.isMemberLive(member) && !h.peerTable.isPeerSilent(member.NodeId) && h.witness.isPeerWitnessing(h.peerTable.peers[member.NodeId])
+		return r.isMemberWitnessing(member) && !h.peerTable.isPeerSilent(member.NodeId)
 	})
+}
+
+func (r *replica) isMemberWitnessing(member *pb.Replica) bool {
+	h := r.host
+	if member.NodeId == h.nodeID {
+		return member.ReplicaId == r.id
+	}
+	return h.peerTable.isMemberLive(member) && h.witness.isPeerWitnessing(h.peerTable.peers[member.NodeId])
+}
+
+func (w *witness) cloneState() *pb.EvidenceState {
+	state := w.evidence.state.CloneVT()
+	w.host.nodeWitnesses.FillState(state)
+	return state
+}
+
+// commitState makes the state durable without the log writer.
+func (w *witness) commitState() error {
+	batch := w.host.store.NewBatch(nil)
+	(&evidenceWrite{state: w.cloneState()}).addRows(batch)
+	return w.host.store.Commit(batch, pebble.Sync)
 }
 
 // syncEvidence makes a changed state durable, and advances the counter of an idle store.
@@ -199,7 +219,7 @@ func (w *witness) syncEvidence() {
 	isIdle := h.tickCount-h.logWriter.lastSyncTick >= evidenceIntervalTicks && h.logWriter.pendingLogWriteCount == 0
 	if w.evidence.needsSync || (isDue && isIdle) {
 		w.evidence.needsSync = false
-		w.submitEvidence(w.evidence.state.CloneVT())
+		w.submitEvidence(w.cloneState())
 	}
 	if isDue {
 		w.startDriveWrite()

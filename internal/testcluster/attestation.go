@@ -43,7 +43,7 @@ func (c *Cluster) TryAttest(index int) error {
 		Dial:    func(ctx context.Context, address string) (net.Conn, error) { return c.Dial(ctx, "", address) },
 	})
 	defer transport.Close()
-	_, err := admin.Attest(c.t.Context(), transport, c.Config.Nodes[index].ID())
+	_, err := admin.Attest(c.t.Context(), transport, c.Config.Nodes[index].ID(), false)
 	return err
 }
 

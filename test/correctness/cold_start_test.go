@@ -93,8 +93,8 @@ func TestHealthNamesAnAttestationWhileALeaderRemains(t *testing.T) {
 		followers := slices.DeleteFunc(append(f.ListSite(0)[1:], f.ListSite(1)[:2]...), func(nodeIndex int) bool {
 			return nodeIndex == controlLeader || nodeIndex == indexLeader
 		})
-		f.Crash(followers[0])
-		f.Start(followers[0])
-		f.requireWaitForAttestation(followers[:1], keys)
+		f.Crash(followers[:2]...) // Each is a witness of the other.
+		f.Start(followers[:2]...)
+		f.requireWaitForAttestation(followers[:2], keys)
 	})
 }

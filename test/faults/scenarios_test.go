@@ -92,6 +92,21 @@ func TestKillAllNodesAndRestartTwoSites(t *testing.T) {
 	c.verifyHistory()
 }
 
+// Every voter is required for the quorum, so the load continues only if the witnesses confirm each one.
+func TestVotersRestartWhileASiteAndAVoterAreDown(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 2_000))
+	c.stopNodes(syscall.SIGKILL, append(c.selectSite(2), c.selectSite(1)[0])...)
+	for index, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[:chooseSize(1, 2)] {
+		time.Sleep(5 * time.Second) // The stores choose their witnesses.
+		voter := c.selectSite(index)[1]
+		c.stopNodes(signal, voter)
+		c.startNodes(voter)
+		c.waitUntilReady(voter)
+	}
+	running.stop()
+	c.verifyHistory()
+}
+
 // chooseFullest returns the candidate with the most bytes in the files that getDirectory and pattern select.
 func chooseFullest[T any](candidates []T, getDirectory func(T) string, pattern string) T {
 	return slices.MaxFunc(candidates, func(a, b T) int {

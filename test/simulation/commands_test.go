@@ -57,7 +57,7 @@ func (s *simulation) attestRandomNodes(random *rand.Rand) {
 	defer cancel()
 	nodeIndexes := random.Perm(len(s.cluster.Config.Nodes))
 	for _, nodeIndex := range nodeIndexes[random.IntN(len(nodeIndexes)):] {
-		replicaCount, err := admin.Attest(ctx, transport, s.cluster.Config.Nodes[nodeIndex].ID())
+		replicaCount, err := admin.Attest(ctx, transport, s.cluster.Config.Nodes[nodeIndex].ID(), false)
 		logEvent(s.t, "command attest %s: %d replicas, error %v", s.plan.formatNodes(nodeIndex), replicaCount, err)
 	}
 }

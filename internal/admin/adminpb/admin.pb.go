@@ -203,9 +203,11 @@ func (x *LatencyBucket) GetRequests() float64 {
 }
 
 type AttestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores stop waiting for their witnesses. Release 0.4.0 has none, and ignores the field.
+	ReleasesWitnesses bool `protobuf:"varint,110,opt,name=releases_witnesses,json=releasesWitnesses,proto3" json:"releases_witnesses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AttestRequest) Reset() {
@@ -236,6 +238,13 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
 	return file_internal_admin_adminpb_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttestRequest) GetReleasesWitnesses() bool {
+	if x != nil {
+		return x.ReleasesWitnesses
+	}
+	return false
 }
 
 type AttestResponse struct {
@@ -301,8 +310,9 @@ const file_internal_admin_adminpb_admin_proto_rawDesc = "" +
 	"\alatency\x18\x04 \x03(\v2\x1d.tristore.admin.LatencyBucketR\alatency\"[\n" +
 	"\rLatencyBucket\x12.\n" +
 	"\x13upper_bound_seconds\x18\x01 \x01(\x01R\x11upperBoundSeconds\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x01R\brequests\"\x15\n" +
-	"\rAttestRequestJ\x04\b\x01\x10\x02\"H\n" +
+	"\brequests\x18\x02 \x01(\x01R\brequests\"D\n" +
+	"\rAttestRequest\x12-\n" +
+	"\x12releases_witnesses\x18n \x01(\bR\x11releasesWitnessesJ\x04\b\x01\x10\x02\"H\n" +
 	"\x0eAttestResponse\x126\n" +
 	"\x17confirmed_replica_count\x18\x01 \x01(\rR\x15confirmedReplicaCountB5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
 

@@ -95,6 +95,7 @@ func (m *AttestRequest) CloneVT() *AttestRequest {
 		return (*AttestRequest)(nil)
 	}
 	r := new(AttestRequest)
+	r.ReleasesWitnesses = m.ReleasesWitnesses
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,6 +231,9 @@ func (this *AttestRequest) EqualVT(that *AttestRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ReleasesWitnesses != that.ReleasesWitnesses {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -457,6 +461,18 @@ func (m *AttestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasesWitnesses {
+		i--
+		if m.ReleasesWitnesses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -568,6 +584,9 @@ func (m *AttestRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.ReleasesWitnesses {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -933,6 +952,26 @@ func (m *AttestRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: AttestRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasesWitnesses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasesWitnesses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

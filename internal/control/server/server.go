@@ -53,10 +53,11 @@ type Config struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
-	// MaxLogBytes, DriveWitness and Observer are those of replication.Config.
-	MaxLogBytes  int
-	DriveWitness replication.DriveWitness
-	Observer     replication.ChangeObserver
+	// MaxLogBytes, DriveWitness, ListWitnessNodes and Observer are those of replication.Config.
+	MaxLogBytes      int
+	DriveWitness     replication.DriveWitness
+	ListWitnessNodes func() []*clusterpb.Node
+	Observer         replication.ChangeObserver
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
 	// the cluster exists. Nil Settings select the defaults.
@@ -146,6 +147,7 @@ func (s *Server) openHost() error {
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
 		DriveWitness:     s.config.DriveWitness,
+		ListWitnessNodes: s.config.ListWitnessNodes,
 		Observer:         s.config.Observer,
 		// No object request waits for control, and every node must register with a new leader.
 		DisablesEarlyFailover: true,

@@ -60,12 +60,13 @@ type Config struct {
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
 
-	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness and Observer are those of replication.Config.
-	CacheBytes    int64
-	MemTableBytes uint64
-	MaxLogBytes   int
-	DriveWitness  replication.DriveWitness
-	Observer      replication.ChangeObserver
+	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness, ListWitnessNodes and Observer are those of replication.Config.
+	CacheBytes       int64
+	MemTableBytes    uint64
+	MaxLogBytes      int
+	DriveWitness     replication.DriveWitness
+	ListWitnessNodes func() []*clusterpb.Node
+	Observer         replication.ChangeObserver
 	// TargetRequestRate is the request messages per second that one store should serve as a leader
 	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
 	TargetRequestRate float64
@@ -133,7 +134,8 @@ func Open(config Config) (*Server, error) {
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
-		MaxProposalWait: maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
+		ListWitnessNodes: config.ListWitnessNodes,
+		MaxProposalWait:  maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)

@@ -64,7 +64,7 @@ func (s scenario) String() string {
 
 // rules are the production rules, or variants of them.
 type rules struct {
-	isProvedByAllSites func(ownSite uint32, witnesses []Witness) bool
+	isProvedByAllSites func(ownSite uint32, witnesses []Witness, isStopFinal bool) bool
 	canPin             func(witnessCount int) bool
 	isHiddenFrom       func(unawareCount int) bool
 }
@@ -103,7 +103,7 @@ func (r rules) isProved(s scenario, voter int, running, current voterSet) bool {
 		}
 		witnesses = append(witnesses, witness)
 	}
-	return (r.findPinned(s, voter)&running).countVoters() >= RunningWitnessCount || r.isProvedByAllSites(uint32(voter/votersPerSite), witnesses)
+	return (r.findPinned(s, voter)&running).countVoters() >= RunningWitnessCount || r.isProvedByAllSites(uint32(voter/votersPerSite), witnesses, false)
 }
 
 // canElect applies the rule of package election to electors: five confirmed voters, or six proved ones.
@@ -167,15 +167,15 @@ func TestRestoresLoseNoCommit(t *testing.T) {
 
 func TestWeakerRulesLoseACommit(t *testing.T) {
 	// allowSilentWitnesses takes the first count silent witnesses for absent ones that agree.
-	allowSilentWitnesses := func(count int) func(uint32, []Witness) bool {
-		return func(ownSite uint32, witnesses []Witness) bool {
+	allowSilentWitnesses := func(count int) func(uint32, []Witness, bool) bool {
+		return func(ownSite uint32, witnesses []Witness, isStopFinal bool) bool {
 			for range count {
 				if index := slices.IndexFunc(witnesses, func(witness Witness) bool { return witness.Answer == Silent }); index >= 0 {
 					witnesses[index].Answer = Agrees
 					witnesses[index].WasAbsent = true
 				}
 			}
-			return IsProvedByAllSites(ownSite, witnesses)
+			return IsProvedByAllSites(ownSite, witnesses, isStopFinal)
 		}
 	}
 	for name, weaker := range map[string]rules{
@@ -183,6 +183,11 @@ func TestWeakerRulesLoseACommit(t *testing.T) {
 		"seven voters":                  {allowSilentWitnesses(1), CanPin, IsHiddenFrom},
 		"any four running witnesses":    {IsProvedByAllSites, func(int) bool { return true }, func(int) bool { return false }},
 		"pins without the promise":      {IsProvedByAllSites, CanPin, func(int) bool { return false }},
+		"a stop record that no witness has read": {
+			func(ownSite uint32, witnesses []Witness, _ bool) bool {
+				return IsProvedByAllSites(ownSite, witnesses, true)
+			}, CanPin, IsHiddenFrom,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var losses []scenario
@@ -196,6 +201,16 @@ func TestWeakerRulesLoseACommit(t *testing.T) {
 			}
 			t.Logf("%d losses, such as %v", len(losses), losses[len(losses)-1])
 		})
+	}
+}
+
+// The registers of package nodewitness therefore do not replace the pins.
+func TestPinsNarrowTheDocumentedLimit(t *testing.T) {
+	var countWithPins, countWithoutPins int
+	productionRules.searchLosses(func(scenario) { countWithPins++ })
+	rules{IsProvedByAllSites, func(int) bool { return false }, IsHiddenFrom}.searchLosses(func(scenario) { countWithoutPins++ })
+	if countWithoutPins <= countWithPins {
+		t.Fatalf("%d scenarios lose a commit without pins, expected more than %d", countWithoutPins, countWithPins)
 	}
 }
 

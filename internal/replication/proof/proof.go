@@ -50,8 +50,9 @@ type Witness struct {
 // such voters exist, and one witness may be silent.
 //
 // The store's record of absent witnesses covers further faults: the voters that followed it when the copy was
-// taken must include an intact one, or be more than a site and a machine.
-func IsProvedByAllSites(ownSite uint32, witnesses []Witness) bool {
+// taken must include an intact one, or be more than a site and a machine. isStopFinal, which is
+// nodewitness.Client.IsStopFinal, replaces that record unless a store was lost as well.
+func IsProvedByAllSites(ownSite uint32, witnesses []Witness, isStopFinal bool) bool {
 	var silentCount, replacedCount int
 	var hasRemoteWitness, hasIntactWitness bool
 	presentCount, largestSiteCount := 1, 1
@@ -79,7 +80,7 @@ func IsProvedByAllSites(ownSite uint32, witnesses []Witness) bool {
 	}
 	hasEnoughAnswers := silentCount == 0 || silentCount+replacedCount == 1
 	hasIndependentWitness := hasIntactWitness || (hasRemoteWitness && presentCount > largestSiteCount+1)
-	return hasEnoughAnswers && hasIndependentWitness
+	return hasEnoughAnswers && (hasIndependentWitness || isStopFinal && replacedCount == 0)
 }
 
 // CanPin reports whether a store that witnessCount witnesses follow pins them.

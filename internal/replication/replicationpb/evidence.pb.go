@@ -121,8 +121,12 @@ type EvidenceState struct {
 	// The four or five peers that followed the store's sync counter, if no others did. Only this store reads it, and
 	// release 0.4.0 preserves it.
 	PinnedWitnesses []*PinnedWitness `protobuf:"bytes,54,rep,name=pinned_witnesses,json=pinnedWitnesses,proto3" json:"pinned_witnesses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store acknowledges no log sync that a write quorum of each set has not recorded. It needs release.NodeWitnesses.
+	WitnessSets []*WitnessSet `protobuf:"bytes,110,rep,name=witness_sets,json=witnessSets,proto3" json:"witness_sets,omitempty"`
+	// The store acknowledges nothing until the witnesses of this stop have recorded its resumption. It needs release.NodeWitnesses.
+	StopRecord    *StopRecord `protobuf:"bytes,111,opt,name=stop_record,json=stopRecord,proto3" json:"stop_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -211,6 +215,20 @@ func (x *EvidenceState) GetPinnedWitnesses() []*PinnedWitness {
 	return nil
 }
 
+func (x *EvidenceState) GetWitnessSets() []*WitnessSet {
+	if x != nil {
+		return x.WitnessSets
+	}
+	return nil
+}
+
+func (x *EvidenceState) GetStopRecord() *StopRecord {
+	if x != nil {
+		return x.StopRecord
+	}
+	return nil
+}
+
 // PinnedWitness is one run of a peer's store.
 type PinnedWitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -264,6 +282,411 @@ func (x *PinnedWitness) GetRunId() uint64 {
 	return 0
 }
 
+// WitnessSet holds registers in the memory of other machines, each of which keeps a sync counter of the store.
+type WitnessSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Registers     []*WitnessRegister     `protobuf:"bytes,1,rep,name=registers,proto3" json:"registers,omitempty"`
+	WriteQuorum   uint32                 `protobuf:"varint,2,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessSet) Reset() {
+	*x = WitnessSet{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessSet) ProtoMessage() {}
+
+func (x *WitnessSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
+func (*WitnessSet) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessSet) GetRegisters() []*WitnessRegister {
+	if x != nil {
+		return x.Registers
+	}
+	return nil
+}
+
+func (x *WitnessSet) GetWriteQuorum() uint32 {
+	if x != nil {
+		return x.WriteQuorum
+	}
+	return 0
+}
+
+type WitnessRegister struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NodeId     uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RegisterId uint64                 `protobuf:"fixed64,2,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
+	// The node is in the store's site.
+	IsLocal       bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRegister) Reset() {
+	*x = WitnessRegister{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRegister) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRegister) ProtoMessage() {}
+
+func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRegister.ProtoReflect.Descriptor instead.
+func (*WitnessRegister) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessRegister) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *WitnessRegister) GetRegisterId() uint64 {
+	if x != nil {
+		return x.RegisterId
+	}
+	return 0
+}
+
+func (x *WitnessRegister) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
+}
+
+// StopRecord is the last write of a run that ended in a clean stop.
+type StopRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunNumber     uint64                 `protobuf:"varint,1,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
+	Witnesses     []*StopWitness         `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopRecord) Reset() {
+	*x = StopRecord{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRecord) ProtoMessage() {}
+
+func (x *StopRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRecord.ProtoReflect.Descriptor instead.
+func (*StopRecord) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StopRecord) GetRunNumber() uint64 {
+	if x != nil {
+		return x.RunNumber
+	}
+	return 0
+}
+
+func (x *StopRecord) GetWitnesses() []*StopWitness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type StopWitness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopWitness) Reset() {
+	*x = StopWitness{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopWitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopWitness) ProtoMessage() {}
+
+func (x *StopWitness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopWitness.ProtoReflect.Descriptor instead.
+func (*StopWitness) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StopWitness) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StopWitness) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+// RegisterRequest reads a register, and creates, writes or deletes it.
+type RegisterRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RegisterId uint64                 `protobuf:"fixed64,1,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
+	// The witness creates an empty register with a new ID.
+	Creates bool `protobuf:"varint,2,opt,name=creates,proto3" json:"creates,omitempty"`
+	Deletes bool `protobuf:"varint,3,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	// It is written if the register holds a lower count of the same run, or any counter of replaced_run_id.
+	Counter       *SyncCounter `protobuf:"bytes,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	ReplacedRunId uint64       `protobuf:"fixed64,5,opt,name=replaced_run_id,json=replacedRunId,proto3" json:"replaced_run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterRequest) Reset() {
+	*x = RegisterRequest{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterRequest) ProtoMessage() {}
+
+func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
+func (*RegisterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegisterRequest) GetRegisterId() uint64 {
+	if x != nil {
+		return x.RegisterId
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetCreates() bool {
+	if x != nil {
+		return x.Creates
+	}
+	return false
+}
+
+func (x *RegisterRequest) GetDeletes() bool {
+	if x != nil {
+		return x.Deletes
+	}
+	return false
+}
+
+func (x *RegisterRequest) GetCounter() *SyncCounter {
+	if x != nil {
+		return x.Counter
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetReplacedRunId() uint64 {
+	if x != nil {
+		return x.ReplacedRunId
+	}
+	return 0
+}
+
+// RegisterState is a register after a request.
+type RegisterState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is 0 if the witness has no such register, which it then never will.
+	RegisterId    uint64       `protobuf:"fixed64,1,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
+	Counter       *SyncCounter `protobuf:"bytes,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterState) Reset() {
+	*x = RegisterState{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterState) ProtoMessage() {}
+
+func (x *RegisterState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
+func (*RegisterState) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RegisterState) GetRegisterId() uint64 {
+	if x != nil {
+		return x.RegisterId
+	}
+	return 0
+}
+
+func (x *RegisterState) GetCounter() *SyncCounter {
+	if x != nil {
+		return x.Counter
+	}
+	return nil
+}
+
+// Resumption is the last StopRecord.run_number after which a store has resumed, or 0. A witness keeps the highest.
+type Resumption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	RunNumber     uint64                 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resumption) Reset() {
+	*x = Resumption{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resumption) ProtoMessage() {}
+
+func (x *Resumption) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
+func (*Resumption) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Resumption) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Resumption) GetRunNumber() uint64 {
+	if x != nil {
+		return x.RunNumber
+	}
+	return 0
+}
+
 // Evidence is the part of a liveness heartbeat by which stores prove that they are current.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +712,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +724,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +737,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Evidence) GetCounter() *SyncCounter {
@@ -385,7 +808,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xd5\x03\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xdd\x04\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -394,11 +817,47 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x11abandoned_run_ids\x182 \x03(\x06R\x0fabandonedRunIds\x12,\n" +
 	"\x12abandonment_run_id\x183 \x01(\x06R\x10abandonmentRunId\x12F\n" +
 	" is_rolled_back_after_abandonment\x184 \x01(\bR\x1cisRolledBackAfterAbandonment\x12N\n" +
-	"\x10pinned_witnesses\x186 \x03(\v2#.tristore.replication.PinnedWitnessR\x0fpinnedWitnessesJ\x04\b5\x106R\n" +
+	"\x10pinned_witnesses\x186 \x03(\v2#.tristore.replication.PinnedWitnessR\x0fpinnedWitnesses\x12C\n" +
+	"\fwitness_sets\x18n \x03(\v2 .tristore.replication.WitnessSetR\vwitnessSets\x12A\n" +
+	"\vstop_record\x18o \x01(\v2 .tristore.replication.StopRecordR\n" +
+	"stopRecordJ\x04\b5\x106R\n" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\x8b\x03\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"t\n" +
+	"\n" +
+	"WitnessSet\x12C\n" +
+	"\tregisters\x18\x01 \x03(\v2%.tristore.replication.WitnessRegisterR\tregisters\x12!\n" +
+	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\"f\n" +
+	"\x0fWitnessRegister\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
+	"\vregister_id\x18\x02 \x01(\x06R\n" +
+	"registerId\x12\x19\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\"l\n" +
+	"\n" +
+	"StopRecord\x12\x1d\n" +
+	"\n" +
+	"run_number\x18\x01 \x01(\x04R\trunNumber\x12?\n" +
+	"\twitnesses\x18\x02 \x03(\v2!.tristore.replication.StopWitnessR\twitnesses\":\n" +
+	"\vStopWitness\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"\xcb\x01\n" +
+	"\x0fRegisterRequest\x12\x1f\n" +
+	"\vregister_id\x18\x01 \x01(\x06R\n" +
+	"registerId\x12\x18\n" +
+	"\acreates\x18\x02 \x01(\bR\acreates\x12\x18\n" +
+	"\adeletes\x18\x03 \x01(\bR\adeletes\x12;\n" +
+	"\acounter\x18\x04 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12&\n" +
+	"\x0freplaced_run_id\x18\x05 \x01(\x06R\rreplacedRunId\"m\n" +
+	"\rRegisterState\x12\x1f\n" +
+	"\vregister_id\x18\x01 \x01(\x06R\n" +
+	"registerId\x12;\n" +
+	"\acounter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\acounter\"F\n" +
+	"\n" +
+	"Resumption\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
+	"\n" +
+	"run_number\x18\x02 \x01(\x04R\trunNumber\"\x8b\x03\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +
@@ -422,22 +881,35 @@ func file_internal_replication_replicationpb_evidence_proto_rawDescGZIP() []byte
 	return file_internal_replication_replicationpb_evidence_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_replication_replicationpb_evidence_proto_goTypes = []any{
-	(*SyncCounter)(nil),   // 0: tristore.replication.SyncCounter
-	(*EvidenceState)(nil), // 1: tristore.replication.EvidenceState
-	(*PinnedWitness)(nil), // 2: tristore.replication.PinnedWitness
-	(*Evidence)(nil),      // 3: tristore.replication.Evidence
+	(*SyncCounter)(nil),     // 0: tristore.replication.SyncCounter
+	(*EvidenceState)(nil),   // 1: tristore.replication.EvidenceState
+	(*PinnedWitness)(nil),   // 2: tristore.replication.PinnedWitness
+	(*WitnessSet)(nil),      // 3: tristore.replication.WitnessSet
+	(*WitnessRegister)(nil), // 4: tristore.replication.WitnessRegister
+	(*StopRecord)(nil),      // 5: tristore.replication.StopRecord
+	(*StopWitness)(nil),     // 6: tristore.replication.StopWitness
+	(*RegisterRequest)(nil), // 7: tristore.replication.RegisterRequest
+	(*RegisterState)(nil),   // 8: tristore.replication.RegisterState
+	(*Resumption)(nil),      // 9: tristore.replication.Resumption
+	(*Evidence)(nil),        // 10: tristore.replication.Evidence
 }
 var file_internal_replication_replicationpb_evidence_proto_depIdxs = []int32{
 	2, // 0: tristore.replication.EvidenceState.pinned_witnesses:type_name -> tristore.replication.PinnedWitness
-	0, // 1: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
-	0, // 2: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: tristore.replication.EvidenceState.witness_sets:type_name -> tristore.replication.WitnessSet
+	5, // 2: tristore.replication.EvidenceState.stop_record:type_name -> tristore.replication.StopRecord
+	4, // 3: tristore.replication.WitnessSet.registers:type_name -> tristore.replication.WitnessRegister
+	6, // 4: tristore.replication.StopRecord.witnesses:type_name -> tristore.replication.StopWitness
+	0, // 5: tristore.replication.RegisterRequest.counter:type_name -> tristore.replication.SyncCounter
+	0, // 6: tristore.replication.RegisterState.counter:type_name -> tristore.replication.SyncCounter
+	0, // 7: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
+	0, // 8: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_evidence_proto_init() }
@@ -451,7 +923,7 @@ func file_internal_replication_replicationpb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_evidence_proto_rawDesc), len(file_internal_replication_replicationpb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

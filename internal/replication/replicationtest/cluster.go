@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
 )
@@ -129,8 +130,9 @@ func (c *Cluster) Start(nodeIDs ...uint32) {
 		state.transport = c.Network.NewTransport(c.t, nodeID)
 		config := replication.Config{
 			Name: "test", Transport: state.transport, FS: state.disk, Directory: Directory, FirstMethod: 100,
-			CacheBytes: 1 << 20, MemTableBytes: 1 << 20,
+			CacheBytes: 1 << 20, MemTableBytes: 1 << 20, ListWitnessNodes: c.listNodes,
 		}
+		nodewitness.Serve(state.transport, resumptionFiles{state.disk})
 		c.options.Configure(nodeID, &config)
 		var err error
 		if state.host, err = replication.Open(config); err != nil {

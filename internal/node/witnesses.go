@@ -1,0 +1,33 @@
+package node
+
+import (
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
+)
+
+// serveWitness lets the node answer for the stores of others from its start on, with or without control.
+func (n *Node) serveWitness() {
+	var resumptions nodewitness.ResumptionStore
+	if n.self.HasRole(config.RoleStorage) {
+		resumptions = drive.ResumptionFiles{Directories: n.environment.Drives, NodeID: n.self.ID(), GetClusterID: n.identity.ClusterID}
+	}
+	nodewitness.Serve(n.Transport, resumptions)
+}
+
+// listWitnessNodes omits the nodes that are only gateways, which come and go, and the removed ones.
+func (n *Node) listWitnessNodes() (nodes []*clusterpb.Node) {
+	m := n.Control.Map()
+	if m.Version == 0 || !m.Supports(release.NodeWitnesses) {
+		return nil
+	}
+	for _, node := range m.Nodes {
+		hasState := node.Roles.GetStorage() || node.Roles.GetIndex() || node.Roles.GetControl()
+		if hasState && node.State != clusterpb.Node_REMOVED {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
