@@ -142,3 +142,8 @@ At 80,000 PUT/s:
 - **The processes take 3,145 µs per PUT,** 4.3 times their floor, and the kernel and the tunnel 5,390 more. 975ff35a took 3,317 at its lower rate, without encryption.
 - **The lowest margin in the outage was 2,** against 0. Critical and urgent rebuilds wrote 281 MB/s, against 11, but read 19 bytes per byte, because no triple is whole without a site. Seven extents stayed at that margin for at least 20 s
   while higher ones were finished. One extent of 6 MB stayed at a margin of 5 for over a minute with all sites up; I did not find out why.
+
+## The reference cluster
+
+**Question.** Followers now send their results by subscription, which was measured only in virtual time. Do they answer the commits of 30 separate gateways, and what rate does the reference cluster hold against 0.4.0,
+healthy and with a site paused while drives rebuild?
