@@ -147,3 +147,23 @@ At 80,000 PUT/s:
 
 **Question.** Followers now send their results by subscription, which was measured only in virtual time. Do they answer the commits of 30 separate gateways, and what rate does the reference cluster hold against 0.4.0,
 healthy and with a site paused while drives rebuild?
+
+**Method.** Each site has 10 gateways of 3 cores, 14 storage machines of 2 with nine drives on one disk, 3 index machines of 3, and 10 clients of 2. 0e0c8ea5 and 0.4.0 alternated three times on one set of machines, each on a new cluster.
+The steps were `3000:10s,7000:10s,9000:10s,11000:15s,14000:15s`. The clients of two sites then sent 9,000 PUT/s for 60 s. Six of their 252 drives were deleted at 5 s, and the third site was paused from 10 to 45 s. No history had a violation.
+
+| PUT/s | 0e0c8ea5: in time, % | PUT p50 | GET p50 / p99 | 0.4.0: in time, % | PUT p50 | GET p50 / p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,000 | 100, 99.53, 99.99 | 69–73 | 35–36 / 71–130 | 99.51, 99.62, 99.84 | 150–154 | 35 / 83–101 |
+| 7,000 | 98.86, 97.78, 99.99 | 75–77 | 37–39 / 87–207 | 99.28, 97.74, 95.38 | 150–154 | 38–39 / 85–110 |
+| 9,000 | 99.98, 98.59, 99.99 | 77–81 | 38–41 / 91–299 | 99.54, 99.79, 98.83 | 141–150 | 39 / 71–108 |
+| 14,000 | 99.97, 98.10, 99.43 | 93–101 | 46–53 / 120, 274, 162 | 98.69, 99.08, 99.12 | 137 | 44 / 95–122 |
+| 9,000, the 10 s after the pause | 97.88, 93.22, 96.09 | 101–114 | 46–50 / 124–274 | 87.54, 91.50, 89.46 | 154–162 | 48 / 199–487 |
+| 9,000, the next 25 s | 99.98, 97.05, 99.94 | 99–114 | 40–45 / 75–745 | 96.88, 99.14, 97.67 | 141–145 | 47 / 93–356 |
+| 9,000, the site returns | 99.98, 97.06, 99.98 | 85–91 | 39–45 / 75–958 | 97.53, 98.10, 99.34 | 133–137 | 42 / 116–266 |
+
+- **The objective at 14,000 PUT/s held in one run of three,** against two for 0.4.0. The third run missed only its GET p99. With a site down it held in two, against one.
+  The hosts disturbed the second run of 0e0c8ea5 and the outage of 0.4.0's first: the clients' send delay had a p99 of 8 to 65 ms, against under 4 otherwise.
+- **Followers answered 89% of the commits** whose leader is in another site. The commit's median is 44 ms at 14,000 PUT/s, where the index machines are 70% busy.
+- **The late PUTs at 7,000 are those of the first second,** in which the only range splits.
+- **The lower latency is paid for with CPU.** At 9,000 PUT/s the processes take 4,270 to 4,370 µs per PUT, against 3,210 to 3,310, because the gateways write 1,590 stripes per second instead of 490. At 14,000 it is 3,220 against 2,910.
+  The machines are then 60 to 70% busy, and two thirds of that is the kernel and the tunnel. GETs wait behind this work, which is probably why their p99 is worse than in 0.4.0.
