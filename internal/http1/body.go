@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http/httputil"
-
-	"github.com/tristore/tristore/internal/buffer"
 )
 
 // maxTrailerLines bounds the trailer of a chunked body; each line must fit the read buffer.
@@ -96,16 +94,17 @@ func (b *body) canDiscard() bool {
 	return b.err == nil && !b.isContinuePending && b.remainingBytes >= 0 && b.remainingBytes <= maxDrainBytes
 }
 
-// discard reads the rest of a body for which canDiscard holds. The connection's buffer would take a system
-// call for every readBufferBytes, and make a refusal expensive.
+// discard consumes the rest of a body for which canDiscard holds.
 func (b *body) discard() error {
 	if b.err != nil || b.remainingBytes == 0 {
 		return b.err
 	}
-	storage := buffer.Get(discardBufferBytes)
-	defer storage.Release()
-	for b.err == nil && b.remainingBytes > 0 {
-		_, _ = b.Read(storage.Bytes) // b.err has the failure.
+	c := b.connection
+	defer c.stream.setAwaitedBytes(0)
+	byteCount, err := c.reader.Discard(min(c.reader.Buffered(), int(b.remainingBytes)))
+	for b.remainingBytes -= int64(byteCount); err == nil && b.remainingBytes > 0; b.remainingBytes -= int64(byteCount) {
+		c.stream.setAwaitedBytes(int(b.remainingBytes))
+		byteCount, err = c.stream.discard(int(b.remainingBytes))
 	}
-	return b.err
+	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -191,13 +190,20 @@ func (c *connection) linger() {
 	if !canHalfClose || halfCloser.CloseWrite() != nil {
 		return
 	}
+	if c.stream.records != nil { // The input needs no decryption.
+		c.stream.conn, c.stream.records = c.stream.records.Conn, nil
+	}
 	for {
 		c.stream.limitReadTime(lingerTimeout)
-		byteCount, err := io.Copy(io.Discard, &c.stream)
+		var totalBytes, byteCount int
+		var err error
+		for ; err == nil; totalBytes += byteCount {
+			byteCount, err = c.stream.discard(maxDrainBytes)
+		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
-		if c.stream.computeTransferTime(int(byteCount)) < lingerTimeout || c.server.needsSlot(c) {
+		if c.stream.computeTransferTime(totalBytes) < lingerTimeout || c.server.needsSlot(c) {
 			return
 		}
 	}

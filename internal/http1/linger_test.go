@@ -1,8 +1,13 @@
 package http1
 
 import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +68,52 @@ func TestRefusedUploadIsDiscardedWhileItProgresses(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The client sends each whole body before it reads the response. The last one is too large to keep the connection.
+func TestUnreadBodiesAreDiscardedFromASocket(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	for _, serverTLS := range []*tls.Config{nil, {Certificates: certificateSource.TLS.Certificates}} {
+		options := newTestOptions(echoRequest)
+		options.TLS = serverTLS
+		server := NewServer(options)
+		defer server.Close()
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _ = server.Serve(listener) }()
+		client, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		if serverTLS != nil {
+			clientTLS := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+			clientTLS.ServerName = "127.0.0.1"
+			client = tls.Client(client, clientTLS)
+		}
+		responses := bufio.NewReader(client)
+		for _, size := range []int{1, readBufferBytes, 100_001, maxDrainBytes, 20 * maxDrainBytes} {
+			const format = "PUT /deny HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%sGET /next HTTP/1.1\r\nHost: h\r\n\r\n"
+			if _, err := fmt.Fprintf(client, format, size, make([]byte, size)); err != nil {
+				t.Fatalf("send %d bytes: %v", size, err)
+			}
+			expectedStatuses := []int{http.StatusForbidden, http.StatusOK}
+			if size > maxDrainBytes {
+				expectedStatuses = expectedStatuses[:1]
+			}
+			for _, expected := range expectedStatuses {
+				response, err := http.ReadResponse(responses, nil)
+				if err != nil || response.StatusCode != expected {
+					t.Fatalf("after %d bytes: response %v and error %v, expected status %d", size, response, err, expected)
+				}
+				if content, _ := io.ReadAll(response.Body); expected == http.StatusOK && string(content) != "GET /next " {
+					t.Fatalf("after %d bytes, the next request is %q, expected GET /next", size, content)
+				}
+			}
+		}
 	}
 }

@@ -77,8 +77,22 @@ func (s *stream) setAwaitedBytes(byteCount int) {
 // Read implements io.Reader. A long read of a body may be a pause of this process, during which the client's bytes
 // have arrived. It therefore leaves no debt, and those bytes are read before a timeout is reported.
 func (s *stream) Read(output []byte) (int, error) {
+	return s.receiveWithinLimits(func() (int, error) { return s.conn.Read(output) })
+}
+
+// discard is Read of up to maxBytes without a destination. Without TLS it copies nothing, which keeps refusals cheap in an overload.
+func (s *stream) discard(maxBytes int) (int, error) {
+	if direct, isDirect := s.conn.(*tcp.DirectConn); isDirect {
+		return s.receiveWithinLimits(func() (int, error) { return direct.Discard(maxBytes) })
+	}
+	storage := buffer.Get(min(maxBytes, discardBufferBytes))
+	defer storage.Release()
+	return s.Read(storage.Bytes)
+}
+
+func (s *stream) receiveWithinLimits(receive func() (int, error)) (int, error) {
 	startTime := time.Now()
-	byteCount, err := s.readUntil(output, startTime.Add(s.readAllowance))
+	byteCount, err := s.receiveUntil(receive, startTime.Add(s.readAllowance))
 	duration := time.Since(startTime)
 	s.readAllowance -= duration
 	if !s.isReadRateLimited {
@@ -87,20 +101,20 @@ func (s *stream) Read(output []byte) (int, error) {
 	if duration > s.options.StallTimeout/2 {
 		s.readAllowance = max(s.readAllowance, 0)
 		if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-			byteCount, err = s.readUntil(output, time.Now().Add(deadlineTolerance))
+			byteCount, err = s.receiveUntil(receive, time.Now().Add(deadlineTolerance))
 		}
 	}
 	s.readAllowance = min(s.readAllowance+s.computeTransferTime(byteCount), s.options.StallTimeout)
 	return byteCount, err
 }
 
-func (s *stream) readUntil(output []byte, deadline time.Time) (int, error) {
+func (s *stream) receiveUntil(receive func() (int, error), deadline time.Time) (int, error) {
 	if moveDeadline(&s.readDeadline, deadline) {
 		if err := s.conn.SetReadDeadline(s.readDeadline); err != nil {
 			return 0, err
 		}
 	}
-	return s.conn.Read(output)
+	return receive()
 }
 
 // write sends buffered and then data, with one system call for each maxWriteBytes of data.

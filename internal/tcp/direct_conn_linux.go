@@ -25,6 +25,7 @@ type transfer struct {
 	mutex         sync.Mutex
 	callback      func(descriptor uintptr) (isDone bool)
 	first, second []byte
+	discardCount  int // If positive, a read drops up to so many bytes, and does not use first.
 	count         int
 	err           error
 }
@@ -50,7 +51,12 @@ func (c *DirectConn) Read(output []byte) (int, error) {
 	if len(output) == 0 {
 		return 0, nil
 	}
-	return c.read.runCallback(c.rawConn.Read, output, nil)
+	return c.read.runCallback(c.rawConn.Read, output, nil, 0)
+}
+
+// Discard is Read of up to maxBytes, which is positive, without a destination.
+func (c *DirectConn) Discard(maxBytes int) (int, error) {
+	return c.read.runCallback(c.rawConn.Read, nil, nil, maxBytes)
 }
 
 // Write implements net.Conn.
@@ -58,17 +64,18 @@ func (c *DirectConn) Write(data []byte) (int, error) { return c.WritePair(data, 
 
 // WritePair writes first and then second, with one system call if the socket has space.
 func (c *DirectConn) WritePair(first, second []byte) (int, error) {
-	return c.write.runCallback(c.rawConn.Write, first, second)
+	return c.write.runCallback(c.rawConn.Write, first, second, 0)
 }
 
 // CloseWrite shuts down the sending side.
 func (c *DirectConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
-func (t *transfer) runCallback(callUntilDone func(func(uintptr) bool) error, first, second []byte) (int, error) {
+func (t *transfer) runCallback(callUntilDone func(func(uintptr) bool) error, first, second []byte, discardCount int) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.first = first
 	t.second = second
+	t.discardCount = discardCount
 	t.count = 0
 	t.err = nil
 	if err := callUntilDone(t.callback); err != nil {
@@ -81,7 +88,13 @@ func (t *transfer) runCallback(callUntilDone func(func(uintptr) bool) error, fir
 
 func (c *DirectConn) tryRead(descriptor uintptr) bool {
 	t := &c.read
-	count, err := ReadAvailable(descriptor, t.first)
+	var count int
+	var err error
+	if t.discardCount > 0 {
+		count, err = discardAvailable(descriptor, t.discardCount)
+	} else {
+		count, err = ReadAvailable(descriptor, t.first)
+	}
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		c.threshold.PrepareWait(descriptor, int(c.awaitedBytes.Load()))

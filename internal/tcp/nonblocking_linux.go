@@ -23,6 +23,19 @@ func ReadAvailablePair(descriptor uintptr, first, second []byte) (int, error) {
 	return transferPair(syscall.SYS_READV, descriptor, first, second)
 }
 
+// discardAvailable is ReadAvailable of up to maxBytes that the kernel drops without a copy (MSG_TRUNC in tcp(7)).
+func discardAvailable(descriptor uintptr, maxBytes int) (int, error) {
+	for {
+		count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, 0, uintptr(maxBytes), syscall.MSG_TRUNC, 0, 0)
+		if errno == 0 {
+			return int(count), nil
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
 func writeAvailablePair(descriptor uintptr, first, second []byte) (int, error) {
 	return transferPair(syscall.SYS_WRITEV, descriptor, first, second)
 }
