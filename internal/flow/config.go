@@ -69,7 +69,8 @@ type StripeConfig struct {
 	// they have waited for MaxFillIntervals or hold MaxFillQueueBytes of memory.
 	BulkIntervals, MaxFillIntervals, MaxFillQueueBytes int
 	// A small stripe is sent in bursts of BurstBytes, at BurstsPerInterval in the time in which it was collected.
-	BurstBytes, BurstsPerInterval int
+	// That time counts for at most LinkDelayFactor times the mean queue delay of the median unit.
+	BurstBytes, BurstsPerInterval, LinkDelayFactor int
 	// Stripes are fast if they take less than MaxFastLatency on idle drives.
 	MaxFastLatency time.Duration
 	// The windows bound the number of a stream's unacknowledged stripes.
@@ -131,7 +132,7 @@ func DefaultConfig() Config {
 			BaseLatencyFactor: 3, MaxInterval: 45 * ms, MinInterval: 20 * ms, QueueDelayFactor: 5, DriveTimeFactor: 6,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5,
 			FillPercent: 200, MaxFillQueueDelay: 30 * ms, BulkIntervals: 2, MaxFillIntervals: 12, MaxFillQueueBytes: 32 << 20,
-			BurstBytes: 1 << 20, BurstsPerInterval: 16,
+			BurstBytes: 1 << 20, BurstsPerInterval: 16, LinkDelayFactor: 8,
 			MaxFastLatency:  10 * ms,
 			MaxSmallStripes: 4, MaxBulkStripes: 8, WindowDuration: 200 * ms, MinWindowBytes: 8 << 20,
 			MaxLinkDelay: 120 * ms, MinLinkWindowBytes: 64 << 10,

@@ -30,8 +30,9 @@ type StripeBatcher struct {
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
 	// Of the slowest unit that a stripe waits for.
-	baseSyncTime, averageSyncTime time.Duration
-	averageDriveTime              time.Duration
+	baseSyncTime, averageSyncTime     time.Duration
+	averageDriveTime                  time.Duration
+	baseMedianTime, averageMedianTime time.Duration // Of StripeTimes.MedianNetworkTime.
 }
 
 // StripeQueue describes the records that wait for a stripe.
@@ -118,12 +119,14 @@ func (b *StripeBatcher) CanCarry(payloadBytes int) bool {
 }
 
 // ComputeBurstInterval returns the time between the bursts of a stripe whose oldest record has waited for waitTime.
-// Reads and commits pass between the bursts.
+// Reads and commits pass between the bursts. That helps only if the gateway's own link has a queue, which delays most
+// units of a stripe. A few slow machines delay only their own (journal/stripe-interval.md).
 func (b *StripeBatcher) ComputeBurstInterval(waitTime time.Duration) time.Duration {
 	if b.isBulk {
 		return 0 // Its units wait for the link's scheduler.
 	}
-	return min(waitTime, b.computeInterval()) / time.Duration(b.config.BurstsPerInterval)
+	linkDelay := b.averageMedianTime - b.baseMedianTime
+	return min(waitTime, b.computeInterval(), time.Duration(b.config.LinkDelayFactor)*max(linkDelay, 0)) / time.Duration(b.config.BurstsPerInterval)
 }
 
 // PrefersLatency reports whether storage nodes should spend processor time to save a fraction of a millisecond
@@ -153,6 +156,8 @@ type StripeTimes struct {
 	Latency, SyncTime time.Duration
 	// DriveTime is the mean time of its units at their drives.
 	DriveTime time.Duration
+	// MedianNetworkTime is the time in the network of the median unit of the most distant site.
+	MedianNetworkTime time.Duration
 }
 
 // RecordTimes accounts for an acknowledged stripe.
@@ -162,6 +167,8 @@ func (b *StripeBatcher) RecordTimes(times StripeTimes) {
 	b.averageSyncTime = UpdateAverage(b.averageSyncTime, times.SyncTime)
 	b.baseSyncTime = updateBase(b.baseSyncTime, times.SyncTime)
 	b.averageDriveTime = UpdateAverage(b.averageDriveTime, times.DriveTime)
+	b.averageMedianTime = UpdateAverage(b.averageMedianTime, times.MedianNetworkTime)
+	b.baseMedianTime = updateBase(b.baseMedianTime, times.MedianNetworkTime)
 }
 
 func updateBase(base, sample time.Duration) time.Duration {

@@ -56,6 +56,8 @@ type stripe struct {
 	totalDriveTime time.Duration
 	syncTime       time.Duration // The longest from an append to its response.
 	roundTrips     [erasure.SiteCount]time.Duration
+	// medianTime is the longest time in the network of a unit that was among the first half of its site to be synced.
+	medianTime time.Duration
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -224,6 +226,9 @@ func (s *stripe) handleResponse(slot int, result unitResult) {
 		s.syncTime = max(s.syncTime, result.driveTime+result.networkTime)
 		roundTrip := &s.roundTrips[erasure.SlotSite(slot)]
 		*roundTrip = min(cmp.Or(*roundTrip, result.networkTime), result.networkTime)
+		if site := erasure.SlotSite(slot); 2*s.synced.InSite(site).Count() <= e.geometry.Slots().InSite(site).Count()+1 {
+			s.medianTime = max(s.medianTime, result.networkTime)
+		}
 		e.syncedEnds[slot].Store(s.blocks.End)
 	} else if errors.Is(err, drive.ErrAbsent) && !mayBeTrimmed {
 		e.missing, e.damaged = e.missing.With(slot), e.damaged.With(slot)
@@ -278,6 +283,7 @@ func (s *stripe) acknowledgeLocked() {
 	e.markMissingLocked(e.geometry.Slots().Subtract(s.synced.Union(s.pending)), s.blocks.Start)
 	e.stream.batcher.RecordTimes(flow.StripeTimes{
 		Latency: now.Sub(s.closeTime), SyncTime: s.syncTime, DriveTime: s.totalDriveTime / time.Duration(s.synced.Count()),
+		MedianNetworkTime: s.medianTime,
 	})
 	if !e.stream.isBulk { // The link's scheduler limits bulk stripes.
 		e.stream.linkWindow.RecordDelivery(s.inFlightBytes, max(now.Sub(s.closeTime)-s.driveTime, 0), slices.Max(s.roundTrips[:]))
