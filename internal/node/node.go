@@ -280,6 +280,7 @@ func (n *Node) buildReport() controlclient.Report {
 	}
 	report.JobFailures = n.jobFailures.List()
 	report.SlowSites = n.peers.ListSlowSites()
+	report.SlowNodeIDs = n.peers.ListSlowNodes()
 	report.Keys = n.masterKey.Load().report
 	report.IndexSpace = n.measureIndexSpace()
 	_, report.IndexFailure = n.indexStore.Load()

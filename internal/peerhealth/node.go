@@ -90,3 +90,17 @@ func (v *View) compareNodes(now time.Time) {
 		node.isSlow = node.computeMeanDelay() > limit
 	}
 }
+
+// ListSlowNodes returns the nodes that often answer client requests later than the others of their site, in ascending order.
+func (v *View) ListSlowNodes() (nodeIDs []uint32) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.compareNodes(time.Now())
+	for nodeID, node := range v.nodes {
+		if node.isSlow {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}

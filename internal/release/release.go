@@ -98,6 +98,9 @@ const RecoveryPhases = Release050
 // SealedPayloads adds the payloads outside TLS's records. The protocol versions of a connection's two ends select them.
 const SealedPayloads = Release050
 
+// SlowNodeReports adds the storage nodes that a gateway finds slow to its heartbeats.
+const SlowNodeReports = Release050
+
 // ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
 const ExtraMirroredParity = Release050
 

@@ -61,8 +61,8 @@ type Report struct {
 	MinimumEpoch uint64
 	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
 	RecoveryLagMs int64
-	// SlowSites is that of controlpb.HeartbeatRequest.
-	SlowSites []uint32
+	// SlowSites and SlowNodeIDs are those of controlpb.HeartbeatRequest.
+	SlowSites, SlowNodeIDs []uint32
 	// JobFailures is that of controlpb.HeartbeatRequest.
 	JobFailures []string
 	// HasRecoveryFence is that of controlpb.HeartbeatRequest.

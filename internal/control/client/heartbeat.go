@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -112,6 +113,9 @@ func (c *Client) sendHeartbeat() error {
 		request.IndexSpace = report.IndexSpace
 		request.JobFailures = report.JobFailures
 		request.SlowSites = report.SlowSites
+		if c.Map().Supports(release.SlowNodeReports) {
+			request.SlowNodeIds = report.SlowNodeIDs
+		}
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.PartialProgress = report.PartialProgress
 		request.HasRecoveryFence = report.HasRecoveryFence

@@ -1330,6 +1330,7 @@ type HeartbeatRequest struct {
 	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`     // From an origin that is fixed for writer_id. Absent before release 0.4.0.
 	MeasuredTimeNs   int64            `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"` // The last one of a MapResponse plus the boot clock since then, or zero.
 	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`             // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
+	SlowNodeIds      []uint32         `protobuf:"varint,105,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`    // Those that answer the sender's reads or writes of objects late (release.SlowNodeReports).
 	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`               // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
 	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
@@ -1527,6 +1528,13 @@ func (x *HeartbeatRequest) GetMeasuredTimeNs() int64 {
 func (x *HeartbeatRequest) GetSlowSites() []uint32 {
 	if x != nil {
 		return x.SlowSites
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetSlowNodeIds() []uint32 {
+	if x != nil {
+		return x.SlowNodeIds
 	}
 	return nil
 }
@@ -2634,7 +2642,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xa0\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xc4\n" +
 	"\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
@@ -2666,7 +2674,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rboot_clock_ns\x18G \x01(\x10H\x00R\vbootClockNs\x88\x01\x01\x12)\n" +
 	"\x10measured_time_ns\x18\x8c\x01 \x01(\x10R\x0emeasuredTimeNs\x12\x1d\n" +
 	"\n" +
-	"slow_sites\x18U \x03(\rR\tslowSites\x12!\n" +
+	"slow_sites\x18U \x03(\rR\tslowSites\x12\"\n" +
+	"\rslow_node_ids\x18i \x03(\rR\vslowNodeIds\x12!\n" +
 	"\fjob_failures\x18_ \x03(\tR\vjobFailures\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +

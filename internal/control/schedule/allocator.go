@@ -33,6 +33,11 @@ const (
 	repackFillWeight   = 10
 	// The mean load of a group's nodes varies far less than that of its drives. The term is also limited to -0.5 to 0.5.
 	nodeLoadWeight = 50
+	// A slot on a node that gateways find slow counts far less than an impaired one, so that the load term still spreads
+	// the writers, and it is no reason to abandon a preferred group (journal/stripe-interval.md).
+	slowNodeWeight = 0.5
+	// A node is slow if one in gatewaysPerSlowReport gateways reports it. Each writes to only some of the nodes.
+	gatewaysPerSlowReport = 8
 )
 
 // minRecoveryExtentBytes keeps the writers of a cluster without space from allocating extents that stay empty.
@@ -59,7 +64,8 @@ func (l *driveLoad) addOpenExtents(count int) {
 type writableGroup struct {
 	id                             uint32
 	drives                         []*driveLoad
-	impairedSlots                  int  // offline or slow, outside dark sites
+	impairedSlots                  int // offline or slow, outside dark sites
+	slowNodeSlots                  int
 	isFull                         bool // only the reserve of one of its drives is free
 	openExtentCount                int
 	acceptsIngest, acceptsRepacked bool
@@ -104,7 +110,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			}
 		}
 	}
-	nodeLoads := map[uint32]*nodeLoad{}
+	nodeLoads, slowNodes := map[uint32]*nodeLoad{}, findSlowNodes(o)
 	unavailableSites, outage := o.Map.FindUnavailableSites(), o.Map.FindOutage()
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
@@ -127,6 +133,8 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			candidate.fill += load.fill / float64(len(group.DriveIds))
 			if (load.slow || !online.Contains(slot)) && !unavailableSites[erasure.SlotSite(slot)] {
 				candidate.impairedSlots++
+			} else if slowNodes[o.Map.Drives[driveID].GetNodeId()] {
+				candidate.slowNodeSlots++
 			}
 		}
 		candidate.openExtentCount = openExtentCount
@@ -154,6 +162,24 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 		}
 	}
 	return allocator
+}
+
+// findSlowNodes returns the set of the nodes that enough gateways report as slow.
+func findSlowNodes(o *Observation) map[uint32]bool {
+	reportCounts, gatewayCount := map[uint32]int{}, 0
+	for nodeID, node := range o.Map.Nodes {
+		if heartbeat := o.getCurrentHeartbeat(nodeID); heartbeat != nil && node.Roles.GetGateway() {
+			gatewayCount++
+			for _, slowID := range heartbeat.SlowNodeIds {
+				reportCounts[slowID]++
+			}
+		}
+	}
+	slowNodes := map[uint32]bool{}
+	for nodeID, count := range reportCounts {
+		slowNodes[nodeID] = count*gatewaysPerSlowReport >= gatewayCount
+	}
+	return slowNodes
 }
 
 // countOpenExtents counts the extents that have no seal, not even a provisional one.
@@ -289,7 +315,7 @@ func (a *Allocator) computeCost(group *writableGroup, request *controlpb.Allocat
 	nodeExcess := (nodeSlotCount/float64(len(group.drives)) - meanLoad) / (1 + meanLoad)
 	size := group.slotBytes / (1 + group.slotBytes + a.meanSlotBytes)
 	fill := min(max(fillWeight*(group.fill-a.meanFill), -0.5), 0.5)
-	return load + math.Tanh(2*nodeLoadWeight*nodeExcess)/2 + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
+	return load + math.Tanh(2*nodeLoadWeight*nodeExcess)/2 + impairedSlotWeight*float64(group.impairedSlots) + slowNodeWeight*float64(group.slowNodeSlots) + fill + sizeWeight*size
 }
 
 // computeSlotBytes returns what an extent of objectBytes adds to each slot.

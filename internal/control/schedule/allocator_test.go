@@ -42,3 +42,33 @@ func TestAllocatorBalancesTheWritersOverTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAllocatorPrefersGroupsWithFewNodesThatGatewaysFindSlow(t *testing.T) {
+	const writerCount, gatewayCount, slowNodeCount = 12, 16, 21
+	m := newModel(t, 36, 12)
+	countSlowSlots := func(reportCount uint32) (slotCount int) {
+		for nodeID := uint32(1); nodeID <= gatewayCount; nodeID++ {
+			m.Map.Nodes[nodeID].Roles.Gateway = true
+			heartbeat := m.Nodes[nodeID].Heartbeat
+			heartbeat.SlowNodeIds = nil
+			for slowID := uint32(1); nodeID <= reportCount && slowID <= slowNodeCount; slowID++ {
+				heartbeat.SlowNodeIds = append(heartbeat.SlowNodeIds, slowID)
+			}
+		}
+		for _, groupID := range NewAllocator(m.Observation, m.random).ChooseGroups(&controlpb.Allocation{Count: writerCount}) {
+			for _, driveID := range m.Map.Groups[groupID].DriveIds {
+				if m.Map.Drives[driveID].NodeId <= slowNodeCount {
+					slotCount++
+				}
+			}
+		}
+		return slotCount
+	}
+	const fairShare = writerCount * slowNodeCount / 3
+	if actual := countSlowSlots(1); actual < fairShare*9/10 {
+		t.Errorf("after one report, the slow nodes have %d slots, expected about %d", actual, fairShare)
+	}
+	if actual := countSlowSlots(2); actual > fairShare*3/4 {
+		t.Errorf("after two reports, the slow nodes have %d slots, expected at most three quarters of %d", actual, fairShare)
+	}
+}
