@@ -250,6 +250,12 @@ func (s *recordRangeSender) decodeNext(ctx context.Context, read *recordRangeRea
 
 // decodeDownload consumes up to size stored bytes of download. The caller releases plaintext.
 func decodeDownload(ctx context.Context, download *reader.Download, size int, decoder *RangeDecoder) (plaintext *buffer.Buffer, storedCount int, err error) {
+	if decoder.hasCiphertext { // The cipher replaces the copy.
+		if verified := download.BorrowNext(size); verified != nil {
+			plaintext, err = decoder.Decode(verified)
+			return plaintext, len(verified), err
+		}
+	}
 	storage := buffer.Get(size)
 	defer storage.Release()
 	verified, err := download.CopyNext(ctx, storage.Bytes)

@@ -140,10 +140,19 @@ func (d *Download) CopyNext(ctx context.Context, storage []byte) ([]byte, error)
 			return nil, err
 		}
 	}
-	byteCount := copy(storage, d.verified.Bytes)
-	d.verified.Bytes = d.verified.Bytes[byteCount:]
-	d.offset += byteCount
-	return storage[:byteCount], nil
+	return storage[:copy(storage, d.BorrowNext(len(storage)))], nil
+}
+
+// BorrowNext is CopyNext of up to maxBytes without a copy. The result is read-only, and valid until Release.
+// It returns nil, and consumes nothing, if the bytes are not verified yet.
+func (d *Download) BorrowNext(maxBytes int) []byte {
+	if d.blocks != nil {
+		return nil
+	}
+	verified := d.verified.Bytes[:min(maxBytes, len(d.verified.Bytes))]
+	d.verified.Bytes = d.verified.Bytes[len(verified):]
+	d.offset += len(verified)
+	return verified
 }
 
 // copyFromBlocks returns nil if storage is smaller than a chunk, or if a chunk is wrong.
