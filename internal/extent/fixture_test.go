@@ -322,6 +322,6 @@ const (
 	minBulkSharingUploads    = 5
 	maxDriveStragglerBytes   = 8 << 20
 	smallWindowBytes         = 16 << 20
-	minStripeInterval        = 20 * time.Millisecond
+	minStripeInterval        = 28 * time.Millisecond
 	maxStripeInterval        = 45 * time.Millisecond
 )

@@ -86,8 +86,8 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		uploads.Wait()
-		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 56 { // One in 20 ms, and the first ones.
-			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 56", stripeCount)
+		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 42 { // One in 28 ms, and the first ones.
+			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 42", stripeCount)
 		}
 		time.Sleep(time.Second)
 		for range 3 {

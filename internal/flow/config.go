@@ -129,7 +129,7 @@ func DefaultConfig() Config {
 		IndexRange:  Resource{Name: "index_range", Refusal: ErrRangeOverloaded, TargetDelay: 40 * ms, DrainTime: 600 * ms, MinRate: 2},
 
 		Stripes: StripeConfig{
-			BaseLatencyFactor: 3, MaxInterval: 45 * ms, MinInterval: 20 * ms, QueueDelayFactor: 5, DriveTimeFactor: 6,
+			BaseLatencyFactor: 3, MaxInterval: 45 * ms, MinInterval: 28 * ms, QueueDelayFactor: 5, DriveTimeFactor: 6,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5,
 			FillPercent: 200, MaxFillQueueDelay: 30 * ms, BulkIntervals: 2, MaxFillIntervals: 12, MaxFillQueueBytes: 32 << 20,
 			BurstBytes: 1 << 20, BurstsPerInterval: 16, LinkDelayFactor: 8,

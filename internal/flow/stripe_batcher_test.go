@@ -8,11 +8,11 @@ import (
 // runStripes returns a small stream's batcher after 20 s of stripes that take stripeLatency.
 func runStripes(stripeLatency time.Duration) *StripeBatcher {
 	batcher := newTestPolicy().NewStripeBatcher(false)
-	batcher.RecordTimes(StripeTimes{Latency: 25 * time.Millisecond, SyncTime: 25 * time.Millisecond})
+	batcher.RecordTimes(StripeTimes{Latency: 25 * time.Millisecond, SyncTime: 25 * time.Millisecond, MedianNetworkTime: 25 * time.Millisecond})
 	now := time.Now()
 	for range 200 {
 		now = now.Add(100 * time.Millisecond)
-		batcher.RecordTimes(StripeTimes{Latency: stripeLatency, SyncTime: stripeLatency})
+		batcher.RecordTimes(StripeTimes{Latency: stripeLatency, SyncTime: stripeLatency, MedianNetworkTime: stripeLatency})
 		batcher.RecordClose(now, 36, 0)
 	}
 	return batcher
@@ -20,7 +20,7 @@ func runStripes(stripeLatency time.Duration) *StripeBatcher {
 
 func TestStripeIntervalGrowsWithTheQueueDelay(t *testing.T) {
 	const ms = time.Millisecond
-	for stripeLatency, expected := range map[time.Duration]time.Duration{25 * ms: 20 * ms, 33 * ms: 33 * ms, 200 * ms: 45 * ms} {
+	for stripeLatency, expected := range map[time.Duration]time.Duration{25 * ms: 28 * ms, 33 * ms: 33 * ms, 200 * ms: 45 * ms} {
 		batcher := runStripes(stripeLatency)
 		if actual := batcher.ComputeDelay(batcher.closeTime, StripeQueue{RecordCount: 1}, 100); actual.Round(ms) != expected {
 			t.Errorf("stripe latency %v: interval is %v, expected %v", stripeLatency, actual, expected)
@@ -72,6 +72,17 @@ func TestBurstIntervalFollowsTheWaitUpToTheStripeInterval(t *testing.T) {
 		if actual := runStripes(50 * ms).ComputeBurstInterval(waitTime); actual != expected {
 			t.Errorf("wait of %v: burst interval is %v, expected %v", waitTime, actual, expected)
 		}
+	}
+}
+
+func TestAFewSlowUnitsCauseNoPacing(t *testing.T) {
+	const ms = time.Millisecond
+	batcher := runStripes(25 * ms)
+	for range 100 {
+		batcher.RecordTimes(StripeTimes{Latency: 60 * ms, SyncTime: 60 * ms, MedianNetworkTime: 25 * ms})
+	}
+	if actual := batcher.ComputeBurstInterval(time.Second); actual != 0 {
+		t.Errorf("the burst interval is %v, expected 0", actual)
 	}
 }
 
