@@ -23,5 +23,8 @@ tolerance in the gateway would let stalled clients hold its memory for many minu
 
 ## Cost
 
-One download through HAProxy moves at most 256 KiB per round trip, because Linux doubles the setting. The throughput was not
-measured.
+One download through HAProxy moves at most 256 KiB per round trip, because Linux doubles the setting. That was 2.2 MB/s at 100 ms.
+
+The limit needs to cover only the bytes that are not sent yet, and not those in flight. `net.ipv4.tcp_notsent_lowat` does that, and HAProxy 2.6 has no setting of its own for it.
+With 131072 and without `tune.sndbuf.client`, the same download had 17.0 MB/s, and one that was read at 8.5 KB/s for 130 s completed (one run each).
+The file drops its limit only if the operator defines `HAS_NOTSENT_LOWAT`, because a forgotten sysctl would bring this bug back.
