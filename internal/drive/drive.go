@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // environment is what the drives of one Service share.
@@ -21,6 +22,7 @@ type environment struct {
 	metrics       *metrics
 	openFileCount atomic.Int32
 	goroutines    sync.WaitGroup
+	writerPool    *worker.Pool // Runs the fileWriters.
 }
 
 // drive is one formatted directory, from its opening to its failure or closing. It has no goroutine

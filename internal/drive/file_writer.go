@@ -31,7 +31,7 @@ type operation struct {
 	prefersLatency bool
 }
 
-// fileWriter executes all modifications of one shard file in order. Its goroutine exists only while
+// fileWriter executes all modifications of one shard file in order. It has a goroutine only while
 // operations are queued. Writes that queue up during a sync share the next one.
 type fileWriter struct {
 	drive *drive
@@ -71,7 +71,7 @@ func (w *fileWriter) enqueueLocked(next operation) {
 	}
 	if !w.isRunning {
 		w.isRunning = true
-		w.drive.goroutines.Go(w.run)
+		w.drive.writerPool.StartTask(w.run)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 const (
@@ -72,6 +73,7 @@ func NewService(config Config) *Service {
 		environment: environment{config: config, metrics: newMetrics(config.Registerer)},
 		lifetime:    ctx, stop: stop, drives: map[uint64]*drive{},
 	}
+	s.writerPool = worker.NewPool(ctx, &s.goroutines)
 	for _, filesystem := range config.Directories {
 		s.directories = append(s.directories, &directory{service: s, filesystem: filesystem})
 	}

@@ -116,7 +116,7 @@ func (c *inboundConnection) startHandler(callID uint64, timeout time.Duration, h
 		return false
 	}
 	c.handlerCount.Add(1)
-	c.transport.handlerPool.startTask(func() {
+	c.transport.handlerPool.StartTask(func() {
 		defer c.handlerCount.Add(-1)
 		ctx := c.ctx
 		if timeout > 0 {

@@ -29,6 +29,7 @@ import (
 
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // Lane is a class of traffic with its own connections, so that one never queues behind another.
@@ -87,7 +88,7 @@ type Transport struct {
 	handlers  [methodCount]atomic.Pointer[dispatchFunc]
 	peers     sync.Map // node ID to *peer
 
-	handlerPool *handlerPool
+	handlerPool *worker.Pool
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	closeMutex  sync.Mutex // orders the start of connections with Close
@@ -108,7 +109,7 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, metrics: newMetrics(config.Registerer)}
 	t.scheduler = newScheduler(t.metrics.linkWaitSeconds)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.handlerPool = newHandlerPool(t.ctx, &t.goroutines)
+	t.handlerPool = worker.NewPool(t.ctx, &t.goroutines)
 	if config.Listener != nil {
 		t.goroutines.Go(t.acceptConnections)
 	}

@@ -1,16 +1,16 @@
-package rpc
+package worker
 
 import (
 	"context"
 	"sync"
 )
 
-// maxIdleHandlers bounds the goroutines that a handlerPool keeps after a burst.
-const maxIdleHandlers = 64
+// maxIdleGoroutines bounds the goroutines that a Pool keeps after a burst.
+const maxIdleGoroutines = 64
 
-// handlerPool runs each task on a goroutine of its own, and reuses those goroutines. A new one would
+// Pool runs each task on a goroutine of its own, and reuses those goroutines. A new one would
 // copy its stack several times while the stack grows (journal/storage-path.md).
-type handlerPool struct {
+type Pool struct {
 	goroutines *sync.WaitGroup
 
 	mutex    sync.Mutex
@@ -18,15 +18,15 @@ type handlerPool struct {
 	isClosed bool
 }
 
-// newHandlerPool returns a pool whose goroutines belong to goroutines, and exit once they are idle after ctx has ended.
-func newHandlerPool(ctx context.Context, goroutines *sync.WaitGroup) *handlerPool {
-	p := &handlerPool{goroutines: goroutines}
+// NewPool returns a pool whose goroutines belong to goroutines, and exit once they are idle after ctx has ended.
+func NewPool(ctx context.Context, goroutines *sync.WaitGroup) *Pool {
+	p := &Pool{goroutines: goroutines}
 	context.AfterFunc(ctx, p.close)
 	return p
 }
 
-// startTask does not block.
-func (p *handlerPool) startTask(task func()) {
+// StartTask does not block.
+func (p *Pool) StartTask(task func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == 0 {
@@ -37,7 +37,7 @@ func (p *handlerPool) startTask(task func()) {
 	p.idle = p.idle[:len(p.idle)-1]
 }
 
-func (p *handlerPool) runTasks(task func()) {
+func (p *Pool) runTasks(task func()) {
 	for tasks := make(chan func(), 1); task != nil; task = <-tasks {
 		task()
 		if !p.tryAddIdle(tasks) {
@@ -46,17 +46,17 @@ func (p *handlerPool) runTasks(task func()) {
 	}
 }
 
-func (p *handlerPool) tryAddIdle(tasks chan func()) bool {
+func (p *Pool) tryAddIdle(tasks chan func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed || len(p.idle) >= maxIdleHandlers {
+	if p.isClosed || len(p.idle) >= maxIdleGoroutines {
 		return false
 	}
 	p.idle = append(p.idle, tasks)
 	return true
 }
 
-func (p *handlerPool) close() {
+func (p *Pool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, tasks := range p.idle {

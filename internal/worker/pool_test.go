@@ -1,4 +1,4 @@
-package rpc
+package worker
 
 import (
 	"context"
@@ -8,18 +8,18 @@ import (
 	"testing/synctest"
 )
 
-func TestHandlerPoolRunsTasksConcurrentlyAndReusesBoundedGoroutines(t *testing.T) {
+func TestPoolRunsTasksConcurrentlyAndReusesBoundedGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var goroutines sync.WaitGroup
 		defer goroutines.Wait()
 		defer cancel()
-		pool := newHandlerPool(ctx, &goroutines)
-		for _, taskCount := range []int{3 * maxIdleHandlers, 5} {
+		pool := NewPool(ctx, &goroutines)
+		for _, taskCount := range []int{3 * maxIdleGoroutines, 5} {
 			var startedCount atomic.Int32
 			unblock, expectedIdleCount := make(chan struct{}), max(len(pool.idle)-taskCount, 0)
 			for range taskCount {
-				pool.startTask(func() {
+				pool.StartTask(func() {
 					startedCount.Add(1)
 					<-unblock
 				})
@@ -30,8 +30,8 @@ func TestHandlerPoolRunsTasksConcurrentlyAndReusesBoundedGoroutines(t *testing.T
 			}
 			close(unblock)
 			synctest.Wait()
-			if len(pool.idle) != maxIdleHandlers {
-				t.Errorf("%d goroutines are idle, expected %d", len(pool.idle), maxIdleHandlers)
+			if len(pool.idle) != maxIdleGoroutines {
+				t.Errorf("%d goroutines are idle, expected %d", len(pool.idle), maxIdleGoroutines)
 			}
 		}
 	})
