@@ -317,6 +317,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Slow storage machines](peer-health.md)
 - [The stripe interval](stripe-interval.md)
 - [An overload of the links that did not end](link-overload.md)
+- [Bursts of ten times the capacity of drives and processors](overload-of-drives-and-processors.md)
 - [A slow site was worse than a dead one](slow-sites.md)
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)
 - [Checks of the redesigns of 0.5.0](checks-0.5.0.md)

@@ -34,6 +34,18 @@ Only the chosen ones were built. The others were rejected by reasoning.
 The first runs were disturbed. The last two pairs differ by 0.2% at most, but runs of one commit differ by 4%, so this does not resolve the limit of 3%.
 A run took 1.3 s longer, because a new cluster archives its first key before it is ready.
 
+Shares within one profile have less noise. An encrypting cluster and one with the data keys disabled ran side by side at 2,400 PUT/s, three times, with about 54,000 samples of their processors each:
+
+| % of the samples | Clear text | Encrypted |
+| --- | --- | --- |
+| The cipher | 0 | 3.45; 3.38; 3.54 |
+| Keys and envelopes | 0.09; 0.09; 0.08 | 0.45; 0.43; 0.47 |
+| All code that receives and sends content, with those two | 6.44; 6.50; 6.51 | 9.87; 8.97; 9.97 |
+| What encryption adds, if the other code costs the same | | 3.8; 2.7; 3.8 |
+
+**Encryption costs about 3.4%, so the budget of 3% is narrowly missed** on one machine. These runs already decrypt a cached record without copying it first. The rest is `crypto/cipher` at about 3 GB/s. Prefetching its input or
+output made a microbenchmark no faster, and mostly slower. A cache of plaintext, or a key of 128 bits, would each give up a property that matters more than half a percent.
+
 On the tree of commit 261b4f9, with the second buffer: `measure cost -rate 800 -warm-up 4s -window 12s` (2,400 PUT/s, 32 AMD EPYC cores, drives in memory), f01ec36 and 2e13dcd alternately:
 
 | | Clear text | Encrypted |

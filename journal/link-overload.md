@@ -99,3 +99,14 @@ small ones. They are too rare for their limiter to sample, and once admitted the
 | Seed 3 | 30 | 12 of 53 | 410 of 2,660 | 327 of 339; 199 ms | 333 of 333; 93 ms |
 
 Two of those runs still showed `SITE_SLOW` for a while. Admitted PUTs took up to 14 s during the burst, because connections in TCP's backoff delay whole stripes.
+
+## Links that idled in an overload
+
+`TestOverloadOfTheLinksWaitsInTheGateway` completed 121 uploads, for a minimum of 120. I suspected the limiter, but the gateway's queue was never empty. The window's samples showed a cycle of one stripe, and then two.
+
+Two stripes that close together share the links, and either may finish first. The first counted only its own bytes as in flight, so its latency halved the window, which then allowed one stripe, with an idle round trip after it.
+A stripe now counts the bytes that are in flight once it is sent. The test completes 132 uploads; the padding of its units to whole blocks allows 136.
+
+On real TCP with the photo mix, one run then had 328 of 337 small PUTs succeed in the 10 s after the burst. All nine refusals were in the first second.
+
+**Open:** on links of 60 Mbit/s, a large object of a few MB still makes small requests late for a second or two, also without a burst.

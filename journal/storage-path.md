@@ -35,6 +35,9 @@ the commit "Prototype io_uring and cached descriptors for shard files" has them.
 | The identity of an open file is read once | Two `stat` calls per append in place of four, with the same checks. About 8 µs per PUT in one profile. |
 | RPC handlers reuse their goroutines | Stack growth fell from 1.2 and 1.1% of all samples to 0.5 and 0.4%, in two alternating pairs at 800 PUT/s. The total fell by about 1%, which is within the noise. |
 
+The writers of shard files now reuse their goroutines too. A storage node of the reference cluster spent 5.8% of its time growing their stacks, because they also encrypt and send the reply.
+The delay of a development cluster moves that reply to another goroutine, and had hidden it. Without the delay, stack growth fell from 2.30 and 2.34% of all samples to 0.09 and 0.02%.
+
 ## A slow drive with one processor
 
 A blocking call holds the only processor until the monitor takes it away. To bound what that costs the other drives, a process answered one-byte requests over TCP while

@@ -43,6 +43,38 @@ The commit had over four fifths of the time of the adaptive runs' slow PUTs.
 - **With twelve gateways it gains nothing, and costs 12%.** Their 8 cores were 90% busy. I expected the queue delay to restore 45 ms there, and it did so only in part. A larger factor was not tried.
 - **What stands in the way is the cost of a stripe:** 36 messages, wake-ups and syncs. By the difference between the rows, one takes about 12 ms of processor time on lightly loaded processes, and 4 on busy ones.
 
+## A shortest interval of 28 ms
+
+The interval is now between 28 and 45 ms. With 20 ms the median was 7 ms below its target, and processor time far above its own. Three clusters ran side by side at 1,200 PUT/s, each on 8 of 32 AMD EPYC processors:
+
+| | PUT p50 / p99, ms | µs per PUT |
+| --- | --- | --- |
+| 0.4.0 | 145 / 227; 137 / 219; 133 / 219 | 4,113; 3,885; 4,055 |
+| 20 ms | 71 / 105; 71 / 103; 71 / 112 | 5,007; 4,826; 4,976 |
+| **28 ms** | 77 / 118; 75 / 108; 75 / 128 | 4,679; 4,215; 4,551 |
+
+That is 7 to 13% less processor time for 4 to 6 ms.
+
+## A few slow machines
+
+On 498 machines the paced send took 14 ms of a PUT at 80,000 PUT/s. `test/outage` reproduces it in virtual time, with a fifth of the storage machines at a twentieth of the bandwidth:
+`-fault none -outage-seconds 10 -return-seconds 0 -gateways 1 -rate 513 -bandwidth-factor 4 -storage-nodes 36 -drives-per-node 4 -seek-time 1ms -slow-share 0.2 -slow-factor 0.05`. It had two causes.
+
+1. **Pacing followed the interval, and that follows the slowest unit.** But pacing helps only against a queue in the gateway's own link, which delays most units. It is now also limited to eight times the queue delay of the median unit.
+2. **A writer learned of slow machines only by writing to them,** and then moved to another random group. Gateways now name their slow nodes in heartbeats. A slot on a node that an eighth of them name adds half the mean load to a group's cost.
+   The full weight of an impaired slot was not tried: it would send all writers to the few best groups.
+
+The first two rows have a shortest interval of 20 ms, but the mean wait for a stripe was 19 to 23 ms in all three. A cell has one run for each seed, from 1 on.
+
+| | Mean send, ms | Mean sync, ms | PUT p99, ms | GET p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 12; 14 | 45; 39 | 210; 198 | 190; 137 |
+| The first change | 7; 7; 6; 6; 7; 7 | 42; 33; 38; 50; 46; 44 | 186; 157; 182; 194; 190; 202 | 121; 121; 165; 119; 145; 315 |
+| Both, with 28 ms | 6; 8; 6; 7; 7; 8 | 31; 33; 34; 33; 39; 36 | 149; 169; 165; 153; 178; 178 | 97; 141; 97; 103; 133; 121 |
+
+The second seed got worse with the second change. Where the gateway's link is the limit (`-gateways 1 -rate 400 -storage-factor 2`), the first change keeps the pacing: the send took 10.9 and 10.5 ms before, and 11.0 and 10.2 after.
+Neither change has run on separate machines.
+
 ## Not built
 
 - **Forwarding bodies to few writers.** At 45 ms, three gateways in place of twelve save 35% of the processor time, and only they have room for the short interval. A load balancer gets that by using fewer
