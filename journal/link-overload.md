@@ -104,9 +104,17 @@ Two of those runs still showed `SITE_SLOW` for a while. Admitted PUTs took up to
 
 `TestOverloadOfTheLinksWaitsInTheGateway` completed 121 uploads, for a minimum of 120. I suspected the limiter, but the gateway's queue was never empty. The window's samples showed a cycle of one stripe, and then two.
 
-Two stripes that close together share the links, and either may finish first. The first counted only its own bytes as in flight, so its latency halved the window, which then allowed one stripe, with an idle round trip after it.
-A stripe now counts the bytes that are in flight once it is sent. The test completes 132 uploads; the padding of its units to whole blocks allows 136.
+Two stripes that closed together were acknowledged together. The first then has twice the latency for its bytes, which halves the window, and the links idle for a round trip.
 
-On real TCP with the photo mix, one run then had 328 of 337 small PUTs succeed in the 10 s after the burst. All nine refusals were in the first second.
+| Change | Uploads | Result |
+| --- | --- | --- |
+| A sample counts the bytes in flight once the stripe is sent | 132 | A third stripe could start, and the test's read exceeded its 300 ms in some runs. |
+| That, only to shrink the window | 125 to 133 | It still failed in some runs. |
+| Small stripes are sent in order | 121 | Overtaking was a wrong guess. |
+| **Stripes that the window limits close at least 28 ms apart** | 125 | Units occupy 88% of each link, in place of 86%. |
+
+The rest belongs to the simulated network, where a node's two directions share one queue. A response waits there for the next stripe's unit, so two stripes in flight always leave a round trip idle, and three delay the read too long.
+
+On real TCP with the photo mix, 328 of 337 and 318 of 346 small PUTs succeeded in the 10 s after the burst with the first two changes, and NNN with the last. In the only run with a timeline, all refusals were in the first second.
 
 **Open:** on links of 60 Mbit/s, a large object of a few MB still makes small requests late for a second or two, also without a burst.

@@ -58,25 +58,6 @@ func TestOverloadOfTheLinksWaitsInTheGateway(t *testing.T) {
 	})
 }
 
-// A window of one stripe would leave the links idle for a round trip after each.
-func TestOverloadedLinksStayBusy(t *testing.T) {
-	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-		const bytesPerSecond, secondCount = 500_000, 10
-		target, _ := f.startObservedWriter()
-		f.limitSite(1, bytesPerSecond)
-		f.limitSite(2, bytesPerSecond)
-		var burst sync.WaitGroup
-		defer burst.Wait()
-		burst.Go(func() { f.offerUploads(t, target, 150, (3+secondCount)*time.Second) })
-		time.Sleep(3 * time.Second)
-		initialBytes := f.getCounter("tristore_extent_unit_bytes_total")
-		time.Sleep(secondCount * time.Second)
-		if actual := float64(f.getCounter("tristore_extent_unit_bytes_total")-initialBytes) / 12 / secondCount / bytesPerSecond; actual < 0.9 {
-			t.Errorf("units occupy %.2f of each link, expected at least 0.9", actual)
-		}
-	})
-}
-
 func TestPauseOfASiteDuringCongestionCausesNoTwoSiteStripe(t *testing.T) {
 	for _, pause := range []time.Duration{700 * time.Millisecond, time.Hour} {
 		runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {

@@ -32,7 +32,7 @@ func (p *Policy) NewLinkWindow() *LinkWindow {
 func (w *LinkWindow) MaxBytes() int { return w.maxBytes }
 
 // RecordDelivery reports that a stripe spent latency in the network, and that every site answered one of its units
-// within roundTrip. inFlightBytes is the payload of the stream's unacknowledged stripes while it was sent, including its own.
+// within roundTrip. inFlightBytes is the payload of the stream's unacknowledged stripes when it closed, including its own.
 func (w *LinkWindow) RecordDelivery(inFlightBytes int, latency, roundTrip time.Duration) {
 	w.updateBaseLatency(roundTrip)
 	targetLatency := w.baseLatency + w.maxDelay

@@ -41,6 +41,8 @@ type StripeQueue struct {
 	OldestAppendTime time.Time
 	// IsFull is set if they fill a stripe.
 	IsFull bool
+	// IsLinkLimited is set if the LinkWindow keeps some of them out of the next stripe.
+	IsLinkLimited bool
 	// IsAwaited is set if they are bulk records, and one of their uploads has no more to add.
 	IsAwaited bool
 	// Small is the batcher of the small stream if they are bulk records, and should fill its stripes.
@@ -88,6 +90,9 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 			delay = min(delay, time.Duration(config.BulkIntervals)*interval-min(waitTime, now.Sub(b.closeTime)))
 		}
 		return delay
+	case queue.IsLinkLimited && b.inFlightCount > 0:
+		// The two stripes of that window would otherwise travel together, and the links would idle for a round trip after them.
+		return b.closeTime.Add(config.MinInterval).Sub(now)
 	case queue.IsFull, b.isBulk && (queue.IsAwaited || peakUploadCount < config.MinBulkSharingUploads):
 		return 0
 	case b.isBulk:

@@ -75,6 +75,19 @@ func TestBurstIntervalFollowsTheWaitUpToTheStripeInterval(t *testing.T) {
 	}
 }
 
+func TestStripesThatTheLinksLimitDoNotCloseTogether(t *testing.T) {
+	batcher, now := newTestPolicy().NewStripeBatcher(false), time.Now()
+	queue := StripeQueue{RecordCount: 100, IsFull: true, IsLinkLimited: true}
+	batcher.RecordClose(now, 12, 1000)
+	if actual := batcher.ComputeDelay(now, queue, 100); actual != batcher.config.MinInterval {
+		t.Errorf("with a stripe in flight, the delay is %v, expected %v", actual, batcher.config.MinInterval)
+	}
+	batcher.RecordFinish(1000)
+	if actual := batcher.ComputeDelay(now, queue, 100); actual != 0 {
+		t.Errorf("with no stripe in flight, the delay is %v, expected 0", actual)
+	}
+}
+
 func TestAFewSlowUnitsCauseNoPacing(t *testing.T) {
 	const ms = time.Millisecond
 	batcher := runStripes(25 * ms)

@@ -96,6 +96,7 @@ func (s *stream) computeDelayLocked(now time.Time) time.Duration {
 		RecordCount:      len(s.queue),
 		OldestAppendTime: first.appendTime,
 		IsFull:           s.queuedBytes >= format.MaxRecordSize,
+		IsLinkLimited:    s.linkWindow.MaxBytes()/2 < min(s.queuedBytes, format.MaxStripePayload),
 		IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
 	}
 	if s.isBulk && s.waitsForSmallStripes(now) {

@@ -36,7 +36,7 @@ type stripe struct {
 	blocks        format.BlockRange
 	payloadBytes  int
 	ownBytes      int // The payload of the records of its own stream.
-	inFlightBytes int // Of its stream while it was sent, including ownBytes.
+	inFlightBytes int // Of its stream at closeTime, including ownBytes.
 	closeTime     time.Time
 	burstInterval time.Duration
 	drives        *drive.Client
@@ -129,8 +129,6 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	}
 	w.mutex.Lock()
 	s.sentTime = cmp.Or(s.sentTime, time.Now())
-	// The stripes that have closed since share the links with this one, and can overtake it.
-	s.inFlightBytes = max(s.inFlightBytes, e.stream.batcher.InFlightBytes())
 	if s.state != stripeAcknowledged {
 		// The units of an aborted stripe would compete for the links with their own replacements.
 		s.stopWithdrawal = context.AfterFunc(s.ctx, func() {
