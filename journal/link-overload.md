@@ -115,6 +115,6 @@ Two stripes that closed together were acknowledged together. The first then has 
 
 The rest belongs to the simulated network, where a node's two directions share one queue. A response waits there for the next stripe's unit, so two stripes in flight always leave a round trip idle, and three delay the read too long.
 
-On real TCP with the photo mix, 328 of 337 and 318 of 346 small PUTs succeeded in the 10 s after the burst with the first two changes, and NNN with the last. In the only run with a timeline, all refusals were in the first second.
+On real TCP with the photo mix, 328 of 337 and 318 of 346 small PUTs succeeded in the 10 s after the burst with the first two changes, and 307 of 329 with the last. That is no better than before. In the only run with a timeline, all refusals were in the first second.
 
 **Open:** on links of 60 Mbit/s, a large object of a few MB still makes small requests late for a second or two, also without a burst.
