@@ -22,6 +22,8 @@ with steps of 40 s of running clocks and a failover after each.
 The *measured time* is a lower bound at every point: the stored value, a value plus the boot clock since its arrival, or the median of such values. A leader fixes its origin before it publishes
 the time, because a later jump forward would shorten the retentions that began in between. Its distance from the cluster time is recorded again whenever that changes by 250 ms.
 
+The leader's own monotonic clock carries the time between heartbeats. After a gap of 2 s in its activity, which may be a jump, it publishes none until the nodes' boot clocks have corrected it.
+
 ## Cost
 
 The time in which two sites are down no longer counts, even if it is under two minutes, and neither do up to 2 s before it. No node can tell that time from a step.
@@ -36,4 +38,4 @@ retention ends within 300 ms of its true time after three steps and failovers.
 
 ## What remains
 
-A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error.
+A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error. A jump of the leader's monotonic clock by under 2 s counts until the next heartbeats.

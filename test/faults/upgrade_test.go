@@ -41,17 +41,23 @@ func (c *testCluster) checkClusterVersion(expected release.Version) error {
 	return nil
 }
 
-// The previous release creates the cluster. It is upgraded with a held version, rolled back, and upgraded again.
-func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
+// startPreviousRelease returns a cluster whose nodes run the symbolic link at linkPath.
+func startPreviousRelease(t *testing.T, settings map[string]string) (c *testCluster, linkPath string) {
 	if *previousExecutable == "" {
 		t.Skip("needs -faults.previous-executable; scripts/run-long-tests builds one")
 	}
-	linkPath := filepath.Join(t.TempDir(), "tristore")
+	linkPath = filepath.Join(t.TempDir(), "tristore")
 	if err := os.Symlink(*previousExecutable, linkPath); err != nil {
 		t.Fatal(err)
 	}
-	c := startClusterWithExecutable(t, newScheduleSettings(), linkPath)
+	c = startClusterWithExecutable(t, settings, linkPath)
 	c.requireSuccess(os.Remove(c.Config.MasterKeyPath())) // The harness has written it, and the previous release would not.
+	return c, linkPath
+}
+
+// The previous release creates the cluster. It is upgraded with a held version, rolled back, and upgraded again.
+func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
+	c, linkPath := startPreviousRelease(t, newScheduleSettings())
 	newestVersion := release.SupportedVersions().Newest
 	c.waitUntil(recoveryTimeout, func() error { return c.checkClusterVersion(newestVersion - 1) })
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"hold_cluster_version": "true"}})

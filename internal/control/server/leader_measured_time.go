@@ -8,8 +8,12 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// maxMeasuredOffsetError is how far ClockHistory.MeasuredOffsetMs may be from its present value.
-const maxMeasuredOffsetError = 250 * time.Millisecond
+const (
+	// maxMeasuredOffsetError is how far ClockHistory.MeasuredOffsetMs may be from its present value.
+	maxMeasuredOffsetError = 250 * time.Millisecond
+	// maxMeasuredPause is maxLeaderPause for the measured time, which the boot clocks of the nodes then correct.
+	maxMeasuredPause = 2 * time.Second
+)
 
 // measuredClock carries the measured time of one term. Unlike the elapsed time, that time has no tolerance: only boot
 // clocks advance it, so no sequence of steps adds up. Retentions end by it.
@@ -23,7 +27,13 @@ type measuredClock struct {
 	// that began before a later increase would end early.
 	isFinal   bool
 	startedAt time.Time
+	// suspectUntil follows a possible jump of the leader's monotonic clock, until the samples from before it have expired.
+	suspectUntil time.Time
 }
+
+func (c measuredClock) isSuspect() bool { return time.Now().Before(c.suspectUntil) }
+
+func (c measuredClock) mayPublish() bool { return c.isFinal && !c.isSuspect() }
 
 func (s clockSample) extrapolateMeasuredTimeNs() int64 {
 	if s.measuredNs == 0 {
@@ -55,7 +65,7 @@ func (s *timeSource) readMeasuredNs() int64 {
 // resumeMeasuredTime adopts the measured time of the nodes, until all have reported or maxTimeRecordAge has passed.
 func (s *timeSource) resumeMeasuredTime(m *cluster.Map) {
 	currentNs := s.readMeasuredNs()
-	if s.measured.isFinal || currentNs == 0 {
+	if s.measured.isFinal || s.measured.isSuspect() || currentNs == 0 {
 		return
 	}
 	s.setMeasuredTime(max(currentNs, chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateMeasuredTimeNs), currentNs)))
@@ -73,13 +83,13 @@ func (s *timeSource) isMeasuredTimeDue(m *cluster.Map, timeNs int64) bool {
 	}
 	history := m.Header.ClockHistory
 	offsetError := time.Duration(timeNs-s.readMeasuredNs()) - cluster.Duration(history.GetMeasuredOffsetMs())
-	return s.measured.isFinal && (history.GetMeasuredMs() == 0 || offsetError.Abs() > maxMeasuredOffsetError)
+	return s.measured.mayPublish() && (history.GetMeasuredMs() == 0 || offsetError.Abs() > maxMeasuredOffsetError)
 }
 
 // recordMeasuredTime completes next, which replaces the clock history of m at the cluster time timeNs.
 func (s *timeSource) recordMeasuredTime(m *cluster.Map, next *clusterpb.ClockHistory, timeNs int64) {
 	next.MeasuredMs, next.MeasuredOffsetMs = m.Header.ClockHistory.GetMeasuredMs(), m.Header.ClockHistory.GetMeasuredOffsetMs()
-	if s.measured.isFinal {
+	if s.measured.mayPublish() {
 		measuredNs := s.readMeasuredNs()
 		next.MeasuredMs, next.MeasuredOffsetMs = time.Duration(measuredNs).Milliseconds(), time.Duration(timeNs-measuredNs).Milliseconds()
 	}

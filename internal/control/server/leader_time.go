@@ -147,6 +147,8 @@ func (s *timeSource) discardTimeAfterPause() {
 		s.steps = newStepDetector()
 		s.startMeasuredClock(measuredNs)
 		s.recordedAt, s.resumesAt, s.firstVoteAt = now, now.Add(queuedHeartbeatTimeout), time.Time{}
+	} else if pause > maxMeasuredPause && s.measured.originNs != 0 {
+		s.measured.suspectUntil = now.Add(clockSampleLifetime + membershipInterval)
 	}
 	s.activeAt = now
 }
@@ -253,7 +255,7 @@ func (s *timeSource) reportTime(response *controlpb.MapResponse) {
 	defer s.mutex.Unlock()
 	response.ClusterTimeNs, response.TimeEpoch = s.ReadWithEpoch()
 	response.SiteTimesNs = s.siteTimesNs
-	if s.measured.isFinal && time.Since(s.activeAt) <= maxLeaderPause {
+	if s.measured.mayPublish() && time.Since(s.activeAt) <= maxMeasuredPause {
 		response.MeasuredTimeNs = s.readMeasuredNs()
 	}
 }

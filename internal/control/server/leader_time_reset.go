@@ -52,7 +52,7 @@ func (l *leader) resetTime(ctx context.Context, request *controlpb.ResetTimeRequ
 // readTime returns the cluster time, or fails while the leader does not know it.
 func (l *leader) readTime(context.Context, *controlpb.StatusRequest) (*controlpb.TimeRecord, error) {
 	record := l.timeSource.buildTimeRecord()
-	if record.TimeMs == 0 {
+	if record.TimeMs == 0 || record.MeasuredMs == 0 {
 		return nil, errors.New("the control leader does not know the cluster time")
 	}
 	return record, nil

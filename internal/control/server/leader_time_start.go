@@ -39,15 +39,17 @@ func (l *leader) runTimeRecords(ctx context.Context) {
 	}
 }
 
-// buildTimeRecord returns a record whose TimeMs is zero while the time is unknown.
+// buildTimeRecord returns a record in which an unknown time is zero.
 func (s *timeSource) buildTimeRecord() *controlpb.TimeRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardTimeAfterPause()
 	nowNs, timeEpoch := s.ReadWithEpoch()
-	return &controlpb.TimeRecord{
-		TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch, MeasuredMs: time.Duration(s.readMeasuredNs()).Milliseconds(),
+	record := &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}
+	if !s.measured.isSuspect() {
+		record.MeasuredMs = time.Duration(s.readMeasuredNs()).Milliseconds()
 	}
+	return record
 }
 
 // loadTimeSource sets l.timeSource. The local map must include the commands of earlier terms.

@@ -20,6 +20,7 @@ import (
 const (
 	envelopeVersion = 1
 	masterKeyIDTag  = 0x11 // Of field 2 of clusterpb.ClusterKey.
+	wrappedKeyTag   = 0x1a
 )
 
 // Drives holds the files that AddFile has received. The zero value is empty.
@@ -116,11 +117,11 @@ func (d *Drives) Decrypt(masterKey *encryption.MasterKey) (plaintext []byte) {
 
 // findClusterKeys unwraps the keys in every copy of the key ring.
 func (d *Drives) findClusterKeys(masterKey *encryption.MasterKey) map[encryption.KeyID]*encryption.ClusterKey {
-	// A stored clusterpb.ClusterKey has its ID, that of the master key and the wrapped key, each after a tag of one byte.
+	// A stored clusterpb.ClusterKey has its ID, that of a master key and the wrapped key, each after a tag of one byte.
 	const idSize, lengthOffset = 8, 1 + 8 + 1
 	clusterKeys := map[encryption.KeyID]*encryption.ClusterKey{}
-	d.visitOccurrences(binary.LittleEndian.AppendUint64([]byte{masterKeyIDTag}, uint64(masterKey.ID())), func(before, rest []byte) {
-		if len(before) < idSize || len(rest) <= lengthOffset {
+	d.visitOccurrences([]byte{masterKeyIDTag}, func(before, rest []byte) {
+		if len(before) < idSize || len(rest) <= lengthOffset || rest[lengthOffset-1] != wrappedKeyTag {
 			return
 		}
 		keyID, wrapped := encryption.KeyID(binary.LittleEndian.Uint64(before[len(before)-idSize:])), rest[lengthOffset+1:]

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// Virtual time is the leader's monotonic clock, so the clocks of the nodes lag behind it after the jump.
+func TestJumpOfTheLeadersMonotonicClockAddsNoMeasuredTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jump = 30 * time.Second
+		m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-time.Minute))
+		m.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
+		var lag time.Duration
+		runRounds := func() {
+			for range 20 {
+				m.clusterMap.Header.ClockHistory = m.updateTime(m.clusterMap, true)
+				trueTime := time.Now().Add(-lag)
+				for _, measuredMs := range []int64{m.buildTimeRecord().MeasuredMs, m.clusterMap.Header.ClockHistory.MeasuredMs} {
+					if lead := time.UnixMilli(measuredMs).Sub(trueTime); lead > time.Second {
+						t.Fatalf("the measured time is %v ahead, expected at most 1s", lead)
+					}
+				}
+				for nodeID := range m.clusterMap.Nodes {
+					m.recordHeartbeat(m.clusterMap, nodeID, &controlpb.HeartbeatRequest{WallTimeNs: trueTime.UnixNano(), BootClockNs: new(trueTime.UnixNano())})
+				}
+				time.Sleep(membershipInterval)
+			}
+			if delay := time.Since(time.UnixMilli(m.buildTimeRecord().MeasuredMs)) - lag; delay > time.Second {
+				t.Fatalf("the measured time is %v behind, expected at most 1s", delay)
+			}
+		}
+		runRounds()
+		time.Sleep(jump)
+		lag = jump
+		runRounds()
+	})
+}
