@@ -26,11 +26,21 @@ The hold-down counted every new leader. Only an early failover and a hand-off ca
 | Count a leader whose predecessor is silent or slow now | Not built. A leader that was falsely suspected is often heard again before its successor. |
 | **Count all but the first leader, and a transfer from a store that does not decline leaderships** | Raft marks the vote requests of a transfer, and a slow store announces itself before it hands off. |
 
-## What remains
+## The fourth failover
 
-After three real failovers or hand-offs in 5 s, a fourth failure still takes about 1.1 s, for 10 to 30 s. Until its timeout, a follower cannot tell a dead leader
-from one behind a full link. The hand-off of a graceful stop counts too.
+After three real failovers or hand-offs in 5 s, a fourth failure still took about 1.1 s, for 10 to 30 s. A silence alone does not tell a dead leader from one behind a full link, but the time before it does.
+
+| An early failover is allowed in a hold-down if | Result |
+| --- | --- |
+| No leader has reported a backlog | Not built. Under load, every new leader starts with one. |
+| The leader's last rounds have not waited in a queue | A leader that stalls in turn still qualified, by adding up the ticks between its stalls: 24 of 50 runs of `TestElectionsThatDoNotHelpAreHeldDown` had a fifth leader. |
+| **It has sent rounds in six ticks since any late envelope or overdue ping** | None of 150 runs had. |
+| **Or its predecessor is still silent** | A saturated link empties once its store no longer leads. This covers leaders that die in quick succession. |
+
+In virtual time, 800 failovers had a median of 211 ms and a p99 of 380. The slowest four were fourth failovers 200 ms after the third, and took 460 to 700 ms. Without any hold-down, 2 of 100 such runs took 630 and 650 ms,
+so the cause is elsewhere: presumably further attempts of an election for which only five voters are ready. The links of `TestOverloadOfTheLeadersLinkEnds` carried 259 to 267 PUT/s, against 259 to 266 before.
+A leader that fails within half a second of its first requests, after its predecessor has returned, is still replaced only after 1.1 s.
 
 ## Test
 
-`TestPlannedTransfersDoNotDelayAFailover` took 1,127 ms before. `TestHandOffsThatDoNotHelpAreHeldDown` checks that hand-offs still count.
+`TestPlannedTransfersDoNotDelayAFailover` took 1,127 ms before. `TestHandOffsThatDoNotHelpAreHeldDown` checks that hand-offs still count, and `TestFourthFailoverInFiveSecondsIsNotHeldDown` has both exceptions.

@@ -19,6 +19,7 @@ func (c *campaigner) recordLeaderActivity(nodeID uint32) {
 	}
 	c.activeEndTick = h.tickCount + activeGroupTicks
 	if p := h.peerTable.peers[nodeID]; p != nil {
+		c.holdDown.recordRound(h.tickCount, p.CountLateEnvelopes())
 		p.Monitor()
 		h.failover.startPingTimer()
 	}
@@ -28,7 +29,7 @@ func (c *campaigner) recordLeaderActivity(nodeID uint32) {
 func (c *campaigner) pingLeader() {
 	r := c.replica
 	switch p := r.host.peerTable.peers[r.leaderNodeID]; {
-	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover || c.isHeldDown():
+	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover || c.isFailoverHeldDown():
 	case p.IsUnresponsive():
 		c.failOver()
 	default:
@@ -129,7 +130,7 @@ func (d *failoverDetector) checkResponsiveness(p *peer) {
 // visitActiveFollowers visits the replicas that leader's store leads, and that are active or suspect it.
 func (d *failoverDetector) visitActiveFollowers(leader *peer, visit func(*campaigner)) {
 	for _, r := range d.host.replicaTable.ordered {
-		if r.leaderNodeID == leader.nodeID && (r.campaigner.isActive() || r.campaigner.suspicionTicks > 0) && !r.campaigner.isHeldDown() {
+		if r.leaderNodeID == leader.nodeID && (r.campaigner.isActive() || r.campaigner.suspicionTicks > 0) && !r.campaigner.isFailoverHeldDown() {
 			visit(&r.campaigner)
 		}
 	}

@@ -7,17 +7,33 @@ const (
 	holdDownTicks       = 100
 	// A leader with a backlog extends that to at most maxHoldDownTicks.
 	maxHoldDownTicks = 300
+	// A leader that has sent rounds in minTimelyTickCount ticks since its last late envelope has no saturated link.
+	minTimelyTickCount = 6
 	// transferVoteContext is the context that Raft gives the vote requests of a leadership transfer.
 	transferVoteContext = "CampaignTransfer"
 )
 
 // holdDown suspends the optional elections of a group, the early failover and the hand-off of a slow store, when they
 // have not helped. Load that saturates a leader's link makes every leader seem silent or slow, and each election adds
-// to it. A dead leader is still replaced after liveness.TimeoutTicks. See journal/raft-overload.md.
+// to it. See isFailoverHeldDown for the exceptions, and journal/raft-overload.md.
 type holdDown struct {
 	// periodEndTicks holds the end of holdDownPeriodTicks for each of the last leaders, the latest first.
 	periodEndTicks      [holdDownLeaderCount]uint64
 	endTick, maxEndTick uint64
+	// The leader has sent rounds in timelyTickCount ticks since its store's lateEnvelopeCount last rose, most recently in lastRoundTick.
+	timelyTickCount                  int
+	lastRoundTick, lateEnvelopeCount uint64
+	// predecessorNodeID is the node of the leader before the current one.
+	predecessorNodeID uint32
+}
+
+func (d *holdDown) recordRound(tick, lateEnvelopeCount uint64) {
+	if lateEnvelopeCount != d.lateEnvelopeCount {
+		d.timelyTickCount = 0
+	} else if tick != d.lastRoundTick {
+		d.timelyTickCount++
+	}
+	d.lastRoundTick, d.lateEnvelopeCount = tick, lateEnvelopeCount
 }
 
 func (d *holdDown) recordNewLeader(tick uint64) {
@@ -45,6 +61,9 @@ func (c *campaigner) recordLeader() {
 	if c.lastLeaderTerm != 0 && c.lastLeaderTerm != term && !isPlanned {
 		c.holdDown.recordNewLeader(r.host.tickCount)
 	}
+	if c.lastLeaderTerm != term {
+		c.holdDown.timelyTickCount, c.holdDown.predecessorNodeID = 0, c.lastLeaderNodeID
+	}
 	c.lastLeaderTerm, c.lastLeaderNodeID = term, r.leaderNodeID
 }
 
@@ -59,4 +78,15 @@ func (c *campaigner) isLastLeaderDeclining() bool {
 
 func (c *campaigner) isHeldDown() bool {
 	return c.replica.host.tickCount < c.holdDown.endTick
+}
+
+// isFailoverHeldDown is false if the last election has evidently helped: the leader has worked without a queue, or its predecessor
+// is still silent. A saturated link delays envelopes before it causes a silence, and empties once its store no longer leads.
+// In a hold-down, a dead leader is replaced after liveness.TimeoutTicks.
+func (c *campaigner) isFailoverHeldDown() bool {
+	if !c.isHeldDown() || c.holdDown.timelyTickCount >= minTimelyTickCount {
+		return false
+	}
+	predecessor := c.replica.host.peerTable.peers[c.holdDown.predecessorNodeID]
+	return predecessor == nil || !predecessor.IsSilent(c.replica.host.tickCount)
 }

@@ -62,6 +62,49 @@ func TestElectionsThatDoNotHelpAreHeldDown(t *testing.T) {
 	})
 }
 
+// measureFailover pauses the leader, and returns the time until another node leads.
+func (c *testCluster) measureFailover() (oldLeaderID uint32, duration time.Duration) {
+	oldLeaderID = c.WaitForLeader(rootGroupID)
+	startTime := time.Now()
+	c.Network.Pause(oldLeaderID)
+	for leaderID := oldLeaderID; leaderID == 0 || leaderID == oldLeaderID; leaderID = c.FindLeader(rootGroupID) {
+		time.Sleep(time.Millisecond)
+	}
+	c.t.Log("failover took", time.Since(startTime))
+	return oldLeaderID, time.Since(startTime)
+}
+
+func TestFourthFailoverInFiveSecondsIsNotHeldDown(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		// absentCount is the number of former leaders that are down at each failure.
+		absentCount                     int
+		leadershipDuration, maxDuration time.Duration
+	}{
+		"leader has worked": {0, 800 * time.Millisecond, 450 * time.Millisecond},
+		// With few responsive voters, an election can need further attempts. A failover that is held down takes over a second.
+		"predecessor is silent": {1, 200 * time.Millisecond, 950 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				c.startProposals()
+				time.Sleep(time.Second)
+				var pausedIDs []uint32
+				for i := range 4 {
+					oldLeaderID, duration := c.measureFailover()
+					if duration > scenario.maxDuration {
+						t.Errorf("failover %d took %v, expected at most %v", i+1, duration, scenario.maxDuration)
+					}
+					if pausedIDs = append(pausedIDs, oldLeaderID); len(pausedIDs) > scenario.absentCount {
+						c.Network.Resume(pausedIDs[0])
+						pausedIDs = pausedIDs[1:]
+					}
+					time.Sleep(scenario.leadershipDuration)
+				}
+			})
+		})
+	}
+}
+
 // A range that splits, moves to another cell and is balanced there has several leaders within seconds.
 func TestPlannedTransfersDoNotDelayAFailover(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {

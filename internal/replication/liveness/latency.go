@@ -16,6 +16,9 @@ const (
 	baseDriftDivisor   = 16
 	maxBaseExcess      = 250 * time.Millisecond
 	reportDriftDivisor = 256
+	// An envelope is late if its delay exceeds the base delay by maxExcessDelay. That base rises by 1/clockDriftDivisor of the elapsed time.
+	maxExcessDelay    = 40 * time.Millisecond
+	clockDriftDivisor = 1000
 )
 
 // latencyState holds the measurements of one peer. A time is the uptime of the host that read it.
@@ -34,6 +37,8 @@ type latencyState struct {
 	lastDelay      time.Duration
 	hasSendTimes   bool
 	reportedJitter time.Duration
+	// baseDelay is the minimum of lastDelay, as of baseDelayTime.
+	baseDelay, baseDelayTime time.Duration
 	// The peer sent its last heartbeat at remoteSendTime, and it arrived at localReceiveTime.
 	remoteSendTime, localReceiveTime time.Duration
 }
@@ -86,7 +91,14 @@ func (p *Peer) RecordDelay(sendTime, uptime time.Duration, local *SlownessDetect
 	}
 	local.stalls.recordEnvelope(p, dueTime, uptime)
 	p.lastDelay = uptime - sendTime
+	if p.baseDelay += (uptime - p.baseDelayTime) / clockDriftDivisor; !p.hasSendTimes || p.lastDelay < p.baseDelay {
+		p.baseDelay = p.lastDelay
+	}
+	p.baseDelayTime = uptime
 	p.hasSendTimes = sendTime != 0
+	if !p.hasSendTimes || p.lastDelay-p.baseDelay > maxExcessDelay {
+		p.lateEnvelopeCount++
+	}
 }
 
 // Jitter returns the peer's last report of SlownessDetector.Jitter.

@@ -54,6 +54,8 @@ type Peer struct {
 	localSubscriptionEnd, remoteSubscriptionEnd uint64
 	// isMonitored is set from the peer's activity as a leader until it has answered a ping.
 	isMonitored bool
+	// lateEnvelopeCount counts the envelopes that have waited in a queue, have ended an overdue ping, or have no send time.
+	lateEnvelopeCount uint64
 	pingState
 	latencyState
 }
@@ -87,9 +89,15 @@ func (p *Peer) RecordEnvelope(tick uint64) {
 	if p.hasPendingPing() {
 		p.raisePeakRoundTrip(time.Since(p.pingTime))
 		p.isMonitored = false
+		if p.isPingOverdue() {
+			p.lateEnvelopeCount++
+		}
 	}
 	p.pingState = pingState{}
 }
+
+// CountLateEnvelopes returns a count that rises with each sign of a queue or a stall.
+func (p *Peer) CountLateEnvelopes() uint64 { return p.lateEnvelopeCount }
 
 // MarkLive makes a dead peer live, and discards its earlier measurements.
 func (p *Peer) MarkLive(tick uint64) {
