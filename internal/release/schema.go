@@ -33,6 +33,8 @@ type messageSchema struct {
 	name protoreflect.FullName
 	// fieldsByNumber has nil for an unknown number.
 	fieldsByNumber []*fieldSchema
+	// plainTags has the one-byte tags of the fields that are neither a message nor an enum.
+	plainTags [256]bool
 }
 
 type fieldSchema struct {
@@ -64,12 +66,19 @@ func buildSchema(descriptor protoreflect.MessageDescriptor, visited map[protoref
 			schema.fieldsByNumber = append(schema.fieldsByNumber, nil)
 		}
 		schema.fieldsByNumber[field.Number()] = field
+		if tag := protowire.EncodeTag(field.Number(), field.wireType); protowire.SizeVarint(tag) == 1 {
+			schema.plainTags[tag] = field.message == nil && field.enumValues == nil
+		}
 	}
 	return schema
 }
 
 func checkMessage(schema *messageSchema, encoded []byte) error {
 	for len(encoded) > 0 {
+		if size := schema.measurePlainField(encoded); size > 0 {
+			encoded = encoded[size:]
+			continue
+		}
 		number, wireType, tagSize := protowire.ConsumeTag(encoded)
 		if tagSize < 0 {
 			return fmt.Errorf("decode %s: %w", schema.name, protowire.ParseError(tagSize))
@@ -84,6 +93,25 @@ func checkMessage(schema *messageSchema, encoded []byte) error {
 		encoded = encoded[tagSize+valueSize:]
 	}
 	return nil
+}
+
+// measurePlainField returns the size of the field at the start of encoded, if it is well-formed and has one of plainTags, and otherwise zero.
+func (s *messageSchema) measurePlainField(encoded []byte) int {
+	if len(encoded) < 2 || !s.plainTags[encoded[0]] {
+		return 0
+	}
+	var size int
+	switch protowire.Type(encoded[0] & 7) {
+	case protowire.VarintType:
+		_, size = protowire.ConsumeVarint(encoded[1:])
+	case protowire.BytesType:
+		_, size = protowire.ConsumeBytes(encoded[1:])
+	case protowire.Fixed32Type:
+		_, size = protowire.ConsumeFixed32(encoded[1:])
+	default:
+		_, size = protowire.ConsumeFixed64(encoded[1:])
+	}
+	return max(1+size, 0)
 }
 
 // checkValue checks the value of field at the start of encoded, and returns its size.
