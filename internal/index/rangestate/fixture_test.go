@@ -167,6 +167,7 @@ func (r *testReplica) Index() uint64                             { return r.logI
 func (r *testReplica) IsProposer() bool                          { return r.isProposer }
 func (r *testReplica) Set(key, value []byte)                     { r.requireNoError(r.writes.Set(key, value, nil)) }
 func (r *testReplica) SetLocal(key, value []byte)                { r.Set(r.makeLocalKey(key), value) }
+func (r *testReplica) DeleteRow(key, _ []byte)                   { r.Delete(key) }
 func (r *testReplica) Delete(key []byte)                         { r.requireNoError(r.writes.Delete(key, nil)) }
 func (r *testReplica) Get(key []byte) ([]byte, bool, error)      { return readRow(r.writes, key) }
 func (r *testReplica) GetLocal(key []byte) ([]byte, bool, error) { return r.Get(r.makeLocalKey(key)) }

@@ -81,6 +81,11 @@ func (b loggedBatch) Set(key, value []byte) {
 	b.destination.Set(key, value)
 }
 
+func (b loggedBatch) DeleteRow(key, value []byte) {
+	b.Set(key, value)
+	b.Delete(key)
+}
+
 func (b loggedBatch) Delete(key []byte) {
 	b.Batch.Delete(key)
 	b.destination.Delete(key)

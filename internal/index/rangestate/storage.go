@@ -29,6 +29,7 @@ type Batch interface {
 	Set(key, value []byte)
 	SetLocal(key, value []byte)
 	Delete(key []byte)
+	DeleteRow(key, value []byte)
 }
 
 // ResultListener receives the results of commands that another replica has proposed.

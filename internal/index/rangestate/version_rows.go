@@ -78,13 +78,14 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 }
 
 // deleteVersionRow deletes the object row or history row that holds version, which is nil if the row is absent.
-// It first writes the row again, so that undelete finds the value in the change log and needs no earlier state.
+// The change log gets the row again first, so that undelete finds the value there and needs no earlier state.
 func (c *change) deleteVersionRow(rowKey []byte, version *indexpb.Object) {
-	if version != nil {
-		c.recordDeletedTime(version)
-		c.batch.Set(rowKey, indexpb.EncodeRow(version))
+	if version == nil {
+		c.batch.Delete(rowKey)
+		return
 	}
-	c.batch.Delete(rowKey)
+	c.recordDeletedTime(version)
+	c.batch.DeleteRow(rowKey, indexpb.EncodeRow(version))
 }
 
 func (c *change) deleteHistoryRow(version *indexpb.Object) {

@@ -23,6 +23,8 @@ type Batch struct {
 	commitCallbacks []func()
 	// entryStarts has one element for each entry up to the current one.
 	entryStarts []entryStart
+	// deletedRows ascends by offset.
+	deletedRows []deletedRow
 	// committedRows serves PeekCommitted, and is nil until then.
 	committedRows *Iterator
 	// currentRows serves Get, and is nil until then.
@@ -68,6 +70,13 @@ func (b *Batch) Set(key, value []byte) { b.recordError(b.writes.Set(key, value, 
 
 // Delete removes a row.
 func (b *Batch) Delete(key []byte) { b.recordError(b.writes.Delete(key, nil)) }
+
+// DeleteRow removes a row, and keeps value, which must not be modified. The batch's changes have a write of value before
+// the deletion, which the database is spared.
+func (b *Batch) DeleteRow(key, value []byte) {
+	b.deletedRows = append(b.deletedRows, deletedRow{offset: b.writes.Len(), value: value})
+	b.Delete(key)
+}
 
 // DeleteSpan removes all rows in span. It slows down reads until the next flush, so prefer Delete
 // for a few rows.

@@ -3,6 +3,7 @@ package logstore
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -43,6 +44,12 @@ type entryStart struct {
 	digests EntryDigests
 }
 
+// deletedRow has the length of a batch's writes before a call of DeleteRow, and the value of that call.
+type deletedRow struct {
+	offset int
+	value  []byte
+}
+
 // GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
 func GetLocalRowSpan() Span { return MakePrefixSpan([]byte{PrefixLocalRow}) }
 
@@ -73,8 +80,10 @@ func (b *Batch) IterateEntryChanges(yield func(Change) bool) {
 
 func (b *Batch) readChanges(starts []entryStart, yield func(Change) bool) {
 	reader := batchrepr.Reader(b.writes.Repr()[starts[0].offset:])
+	deletedIndex, _ := slices.BinarySearchFunc(b.deletedRows, starts[0].offset, func(row deletedRow, offset int) int { return row.offset - offset })
 	for {
-		for len(starts) > 1 && starts[1].offset <= b.writes.Len()-len(reader) {
+		offset := b.writes.Len() - len(reader)
+		for len(starts) > 1 && starts[1].offset <= offset {
 			starts = starts[1:]
 		}
 		kind, key, value, found, err := reader.Next()
@@ -83,6 +92,13 @@ func (b *Batch) readChanges(starts []entryStart, yield func(Change) bool) {
 			return
 		}
 		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value, TimeMs: starts[0].timeMs, Entry: starts[0].digests}
+		if deletedIndex < len(b.deletedRows) && b.deletedRows[deletedIndex].offset == offset {
+			rewrite := change
+			rewrite.Value = b.deletedRows[deletedIndex].value
+			if deletedIndex++; !yield(rewrite) {
+				return
+			}
+		}
 		switch kind {
 		case pebble.InternalKeyKindDelete:
 			change.Kind = ChangeDelete
