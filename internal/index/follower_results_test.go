@@ -228,3 +228,20 @@ func TestFollowerWithoutItsEpochFloorAcknowledgesNoLatePut(t *testing.T) {
 		f.expectRefusedPut(index.ErrBelowEpochFloor)
 	})
 }
+
+func TestPeekOfAnUploadIsLocalAndNeedsASecondReplica(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		f.createUpload("key", "id")
+		_, err := f.putPart("key", "id", 1, 2)
+		f.expectSuccess(err)
+		f.expectWithin(failoverRoundTrip/4, func() {
+			if upload, parts := f.client.PeekUpload(f.ctx, makeKey("key"), []byte("id"), 10); upload == nil || len(parts) != 1 {
+				t.Errorf("the peek returned upload %v and parts %v, expected one part", upload, parts)
+			}
+		})
+		f.Network.Partition([]uint32{answeringFollowerID}, []uint32{2, 3, 4, 5, 6, 7, 8, 9})
+		if upload, _ := f.client.PeekUpload(f.ctx, makeKey("key"), []byte("id"), 10); upload != nil {
+			t.Errorf("a replica without peers returned upload %v, expected none", upload)
+		}
+	})
+}

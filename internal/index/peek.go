@@ -15,6 +15,8 @@ const (
 	// minPeekLatency is the time that every Get must have taken for a peek to be worth its messages.
 	minPeekLatency = 5 * time.Millisecond
 	peekTimeout    = 250 * time.Millisecond
+	// uploadPeekTimeout bounds the delay of a completion by a stalled store.
+	uploadPeekTimeout = 60 * time.Millisecond
 )
 
 // recordMinimum takes zero for no latency so far. A lost update is repeated by a later call.
@@ -99,18 +101,23 @@ func (c *Client) sendPeeks(nodeID uint32, peeks ...peek) {
 	})
 }
 
-// PeekParts returns the parts of an upload that a replica in this site has applied, or nil. They are only a hint.
-func (c *Client) PeekParts(ctx context.Context, key Key, uploadID []byte, limit int) []*indexpb.Part {
+// PeekUpload is GetUpload from a replica in this site, whose result a second replica has confirmed. It takes no round trip between
+// sites, and can be any earlier state of the upload. It returns a nil upload if that replica has none, or after any failure.
+func (c *Client) PeekUpload(ctx context.Context, key Key, uploadID []byte, limit int) (*indexpb.Upload, []*indexpb.Part) {
 	read := &indexpb.Read{Kind: indexpb.Read_GET_UPLOAD, Key: key.encode(), UploadId: uploadID, Limit: uint32(limit)}
-	nodeID := c.chooseReadReplica(&operation{key: read.Key}, 0, true)
-	if nodeID == 0 {
-		return nil
+	attempt := []*operation{{key: read.Key, read: read}}
+	nodeID, request := c.chooseReadReplica(attempt[0], 0, true), c.buildReadBatch(attempt)
+	if nodeID == 0 || !request.NeedsDigests {
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	ctx, cancel := context.WithTimeout(ctx, uploadPeekTimeout)
 	defer cancel()
-	response, err := indexpb.PeekMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, &indexpb.ReadBatch{Reads: []*indexpb.Read{read}})
+	response, err := indexpb.PeekMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, request)
 	if err != nil || len(response.Results) != 1 {
-		return nil
+		return nil, nil
 	}
-	return response.Results[0].Details.GetParts()
+	if c.voidDamagedResults(attempt, response.Results); response.Results[0].Status != indexpb.Status_OK {
+		return nil, nil
+	}
+	return response.Results[0].Details.GetUpload(), response.Results[0].Details.GetParts()
 }

@@ -22,10 +22,10 @@ const maxCompletionAttempts = 3
 
 // CompleteUpload commits the object. Repeating it returns the same Info.
 func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	info, err := s.commitUpload(ctx, address, uploadID, completion)
+	info, err := s.completePeekedUpload(ctx, address, uploadID, completion)
 	// A delayed attempt can replace a part by the same bytes, so only another read shows whether the list is wrong.
-	for attemptCount := 1; attemptCount < maxCompletionAttempts && errors.Is(err, index.ErrPartChanged); attemptCount++ {
-		info, err = s.commitUpload(ctx, address, uploadID, completion)
+	for attemptCount := 0; attemptCount < maxCompletionAttempts && errors.Is(err, index.ErrPartChanged); attemptCount++ {
+		info, err = s.completeCurrentUpload(ctx, address, uploadID, completion)
 	}
 	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, index.ErrAlreadyCompleted) {
 		return info, err
@@ -42,35 +42,78 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 	return current.Info, completion.checkRow(current.row)
 }
 
-func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	prefetched := s.prefetchExtentRows(ctx, address, uploadID)
+// completePeekedUpload saves the round trip of a linearizable read. The commit requires the version ID of each part, which
+// determines all that the object's row takes from it, and an upload's row never changes. A stale peek therefore commits nothing,
+// but it justifies no refusal either: every failure before the commit is index.ErrPartChanged.
+func (s *Store) completePeekedUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
+	id := parseUploadID(uploadID)
+	if id == nil || !s.config.Index.IsPeekUseful() {
+		return Info{}, index.ErrPartChanged
+	}
+	upload, storedParts := s.config.Index.PeekUpload(ctx, address.toKey(), id, MaxPartCount)
+	if upload == nil {
+		return Info{}, index.ErrPartChanged
+	}
+	var headers []Header
+	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
+		_, headers, err = s.openHeaders(ctx, upload.Envelope, upload.Headers)
+		return err
+	})
+	if err != nil {
+		return Info{}, index.ErrPartChanged
+	}
+	row, versions, err := s.prepareCompletion(ctx, upload, storedParts, completion)
+	if err != nil {
+		return Info{}, index.ErrPartChanged
+	}
+	return s.commitCompletion(ctx, address, upload.UploadId, row, headers, versions, completion)
+}
+
+func (s *Store) completeCurrentUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
 	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
 	if err != nil {
 		return Info{}, err
 	}
-	parts, err := selectParts(storedParts, completion.Parts)
+	row, versions, err := s.prepareCompletion(ctx, upload, storedParts, completion)
 	if err != nil {
 		return Info{}, err
+	}
+	return s.commitCompletion(ctx, address, upload.UploadId, row, headers, versions, completion)
+}
+
+// prepareCompletion checks completion against storedParts, and returns the object's row and the versions of its parts.
+func (s *Store) prepareCompletion(
+	ctx context.Context, upload *indexpb.Upload, storedParts []*indexpb.Part, completion Completion,
+) (*indexpb.Object, []*indexpb.PartVersion, error) {
+	parts, err := selectParts(storedParts, completion.Parts)
+	if err != nil {
+		return nil, nil, err
 	}
 	row, err := buildMultipartRow(upload, parts, completion)
 	if err != nil {
-		return Info{}, err
+		return nil, nil, err
 	}
-	if err := s.checkPartDurability(ctx, parts, prefetched); err != nil {
-		return Info{}, translateError(err)
+	if err := s.checkPartDurability(ctx, parts); err != nil {
+		return nil, nil, translateError(err)
 	}
 	versions := make([]*indexpb.PartVersion, len(parts))
 	for i, part := range parts {
 		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}
 	}
+	return row, versions, nil
+}
+
+func (s *Store) commitCompletion(
+	ctx context.Context, address Address, uploadID []byte, row *indexpb.Object, headers []Header, versions []*indexpb.PartVersion, completion Completion,
+) (Info, error) {
 	var result index.WriteResult
-	err = s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
-		result, err = s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
+		result, err = s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, uploadID, row, versions, completion.Conditions.toIndex())
 		return result.Released, err
 	})
 	return decodeInfo(row, headers, result.ConfigurationVersion), err

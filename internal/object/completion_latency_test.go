@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -21,7 +22,7 @@ func (plainBody) Finish() (checksum.Value, error) { return checksum.Value{}, nil
 // A completion reads the parts and commits. For an old part it also reads control, whose leader can be in another site.
 func TestCompletionTakesFewRoundTrips(t *testing.T) {
 	const siteRTT, body = 70 * time.Millisecond, "part"
-	for partAge, limit := range map[time.Duration]time.Duration{0: siteRTT * 5 / 2, 3 * time.Second: siteRTT * 7 / 2} {
+	for partAge, limit := range map[time.Duration]time.Duration{0: siteRTT * 3 / 2, 3 * time.Second: siteRTT * 7 / 2} {
 		t.Run(fmt.Sprint(partAge), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := testcluster.New(t, testcluster.Options{Seed: 1, SiteRTT: siteRTT, Log: io.Discard})
@@ -54,4 +55,36 @@ func TestCompletionTakesFewRoundTrips(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The replicas of the third site learn of a commit last, so the completion peeks at the part's previous version.
+func TestCompletionRightAfterAReplacementInAnotherSiteUsesTheNewPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.New(t, testcluster.Options{Seed: 1, SiteRTT: 70 * time.Millisecond, Log: io.Discard})
+		for i := range 18 {
+			writer, completer := cluster.Node(i%3).Store, cluster.Node(i/3%3).Store
+			address := object.Address{BucketID: cluster.BucketID, Key: fmt.Sprint(i)}
+			uploadID, err := writer.CreateUpload(t.Context(), address, object.Upload{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var parts []object.Part
+			for _, body := range []string{"old", "newer"} {
+				time.Sleep(300 * time.Millisecond)
+				part, err := writer.PutPart(t.Context(), address, uploadID, 1, object.Content{Body: plainBody{strings.NewReader(body)}, Size: int64(len(body))})
+				if err != nil {
+					t.Fatal(err)
+				}
+				parts = append(parts, part)
+			}
+			if i >= 9 {
+				if _, err := completer.CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: parts[:1]}); !errors.Is(err, object.ErrInvalidPart) {
+					t.Fatalf("completion %d with the replaced part returned %v, expected %v", i, err, object.ErrInvalidPart)
+				}
+			}
+			if info, err := completer.CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: parts[1:]}); err != nil || info.Size != 5 {
+				t.Fatalf("completion %d returned size %d and error %v, expected size 5", i, info.Size, err)
+			}
+		}
+	})
 }

@@ -46,17 +46,6 @@ func (s *Store) readExtentRows(ctx context.Context, parts []*indexpb.Part) *exte
 	return result
 }
 
-func (r *extentRows) coversParts(parts []*indexpb.Part) bool {
-	for _, part := range parts {
-		for _, locator := range part.Locators {
-			if _, found := r.byID[locator.ExtentId]; !found {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // selectPartsToRecheck omits the recent parts that satisfy the durability rule by the map alone.
 func (s *Store) selectPartsToRecheck(ctx context.Context, parts []*indexpb.Part) []*indexpb.Part {
 	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
@@ -72,31 +61,13 @@ func (s *Store) selectPartsToRecheck(ctx context.Context, parts []*indexpb.Part)
 	})
 }
 
-// prefetchExtentRows reads the rows for the parts that a replica in this site has, while the index confirms the upload.
-// The channel yields nil if a peek saves no time.
-func (s *Store) prefetchExtentRows(ctx context.Context, address Address, uploadID string) <-chan *extentRows {
-	prefetched := make(chan *extentRows, 1)
-	if !s.config.Index.IsPeekUseful() {
-		close(prefetched)
-		return prefetched
-	}
-	go func() {
-		parts := s.config.Index.PeekParts(ctx, address.toKey(), parseUploadID(uploadID), MaxPartCount)
-		prefetched <- s.readExtentRows(ctx, s.selectPartsToRecheck(ctx, parts))
-	}()
-	return prefetched
-}
-
 // checkPartDurability evaluates the durability rule again for parts, which can be days old at their completion.
 // Without an answer of control, only the map counts.
-func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part, prefetched <-chan *extentRows) error {
+func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part) error {
 	if parts = s.selectPartsToRecheck(ctx, parts); len(parts) == 0 {
 		return nil
 	}
-	rows := <-prefetched
-	if rows == nil || !rows.coversParts(parts) {
-		rows = s.readExtentRows(ctx, parts)
-	}
+	rows := s.readExtentRows(ctx, parts)
 	for _, part := range parts {
 		for _, locator := range part.Locators {
 			row := rows.byID[locator.ExtentId]

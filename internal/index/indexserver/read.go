@@ -114,11 +114,16 @@ func (b *readBatch) serveShare(ctx context.Context, share *rangeShare, isCurrent
 		s.startSplitByLoad(active, plan, rangeRates{reads: plan.OfferedRate})
 	}
 	s.metrics.reads.Add(float64(len(share.indexes)))
+	b.readShare(ctx, share)
+}
+
+// readShare fills in the results of share from the local rows.
+func (b *readBatch) readShare(ctx context.Context, share *rangeShare) {
 	if b.request.NeedsDigests {
 		b.readWithCrossCheck(ctx, share)
-	} else if view, err := s.host.ReadLocal(share.descriptor.GroupId); err == nil {
+	} else if view, err := b.server.host.ReadLocal(share.descriptor.GroupId); err == nil {
 		defer view.Close()
-		_ = b.readRows(view, share.indexes) // serveShares returns the error.
+		_ = b.readRows(view, share.indexes) // The error is in storeError.
 	}
 }
 
@@ -146,31 +151,14 @@ func (b *readBatch) readRows(view *replication.View, indexes []int) error {
 	return nil
 }
 
-// handlePeek serves reads from the local replicas, however stale they are.
-func (s *Server) handlePeek(_ context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+// handlePeek serves reads from the local replicas, however stale they are. A result with a digest is cross-checked too.
+func (s *Server) handlePeek(ctx context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
 	response := newResponse(len(request.Reads))
-	remainingBytes := maxResponseBytes
+	batch := &readBatch{server: s, request: request, response: response, remainingBytes: maxResponseBytes}
 	for _, share := range divideByReplica(s.host, request.Reads, matchAnyReplica) {
-		if err := s.peekShare(request, share, response, &remainingBytes); err != nil {
-			return nil, err
-		}
+		batch.readShare(ctx, share)
 	}
-	return response, nil
-}
-
-func (s *Server) peekShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {
-	view, err := s.host.ReadLocal(share.descriptor.GroupId)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	reader := rangestate.NewReader(view)
-	for _, i := range share.indexes {
-		if err := readWithinBudget(reader, request.Reads[i], response.Results[i], remainingBytes); err != nil {
-			return err
-		}
-	}
-	return nil
+	return response, batch.storeError
 }
 
 func matchAnyReplica(replication.ReplicaStatus) bool { return true }
