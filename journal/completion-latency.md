@@ -18,7 +18,14 @@ The last rule is that of a PUT: the part's own commit has just evaluated the dur
 With 70 ms between sites, `TestCompletionTakesFewRoundTrips` measured 151 to 167 ms for a recent part. An older one took 153 to 159 ms beside control's leader, and 234 to 238 ms elsewhere.
 Three of eight of those took 303 to 385 ms; the cause was not established.
 
+## A commit from a peek
+
+I had rejected a commit from the peeked parts, because it checks only their version IDs, so the sizes, checksums and metadata would rest on one replica. But what they need is a second replica, and not a current one:
+a version ID determines its part, and an upload's row never changes. The peek is now [cross-checked](cross-checks.md) within the site, and the commit follows at once. Any failure before the commit repeats the completion with a linearizable read, so a stale peek
+causes no refusal. That replaced the prefetch of the rows. Recent parts take one round trip, and `TestCompletionTakesFewRoundTrips` now requires at most 1.5. Older parts still take two or three.
+
+Comparing two peeks in the gateway would have needed no change in the store. But the second replica learns of the last part's commit up to 100 ms later, and SDKs complete at once. A cross-check proves that commit to it.
+
 ## Not built
 
-- **Committing from the unconfirmed parts,** which would take one round trip. The commit checks only their version IDs, so the sizes, checksums and metadata would rest on one replica.
-- **A quorum read of control in the gateway's site,** which would give old parts two round trips too. Control serves no read from a follower yet.
+- **A quorum read of control in the gateway's site,** which would give old parts two round trips from every site. Control serves no read from a follower yet.
