@@ -123,4 +123,19 @@ Single runs in virtual time, where a sync takes none. Envelopes and syncs are th
 A fixed 6 ms would double the envelopes of a cluster with three gateways, where they are most of the index's cost. With 16 requests per round they are a bounded share of a store's messages.
 Aligning the stores' rounds would cost no message, but a round is only 2 ms longer than the way between sites, so a late envelope would lose a whole round. Not built.
 
+With few callers I then tried an interval of a third of the commit latency, within 8 to 12 ms, so that a saturated machine still gets long rounds. `scripts/benchmark-main-job` on 8 cores of an idle machine,
+three runs of 5 s in random order. The host was disturbed in the third.
+
+| | PUT p50, ms | GET p50 | CPU µs per operation |
+| --- | --- | --- | --- |
+| 1,200 PUT/s, before subscriptions | 81; 69; 71 | 35; 33; 33 | 3,614; 2,913; 3,201 |
+| **12 ms** | 67; 67; 81 | 33; 33; 37 | 2,902; 2,846; 3,622 |
+| 8 to 12 ms | 67; 64; 87 | 30; 29; 37 | 3,179; 2,921; 3,892 |
+| 2,600 PUT/s, before subscriptions | 137; 89; 137 | 53; 37; 55 | 1,972; 1,754; 1,886 |
+| **12 ms** | 91; 85; 120 | 38; 36; 52 | 1,779; 1,761; 1,844 |
+| 8 to 12 ms | 73; 87; 299 | 32; 36; 166 | 1,685; 1,802; 2,152 |
+
+That gains 3 ms of a GET for 3 to 10% more processor time where processors are idle. Near the limit the runs show no consistent difference. But the stalling stores of
+`TestAdverseConditionsCauseNoElectionStorm` then had four elections in every run, against two, and I did not find out why. It is off, and `idleIntervalPercent = 67` turns it on. **The target of 30 ms for a GET is still missed.**
+
 Reads were never declined. They wait for the same rounds, and 11 ms of the 44 that a GET took on separate machines are not in this model, as are 11 of the commit's 58.

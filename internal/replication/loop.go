@@ -15,6 +15,9 @@ const (
 	// Between distant sites the interval is roundTripPercent of the round trip, up to maxDistantBatchInterval.
 	roundTripPercent        = 60
 	maxDistantBatchInterval = 12 * time.Millisecond
+	// idleIntervalPercent of that interval applies while commits are fast. A value of 67 takes 3 ms off a read. It is off because it costs 3 to
+	// 10% more processor time, and more elections among stalling stores. Use it on idle, steady machines. See journal/follower-commit.md.
+	idleIntervalPercent = 100
 	// From this batch interval on, the store's output as a follower also waits for its next round as
 	// a leader, and shares that round's envelopes and sync. See journal/raft-batching.md.
 	minSharedRoundInterval = 6 * time.Millisecond
@@ -63,7 +66,7 @@ type eventLoop struct {
 	// requestGap is the exponentially weighted time per request, up to lastRoundTime.
 	requestGap    time.Duration
 	lastRoundTime time.Time
-	// hasShortRounds is set while the request rate shortens the batch interval by at least a third.
+	// hasShortRounds is set while the request rate shortens the batch interval by at least a third. A subscriber's sync then waits for its round.
 	hasShortRounds bool
 	// hasDeadSite is as of the last tick. Every quorum then needs other leaders, so they must not hold their output.
 	hasDeadSite  bool
@@ -156,14 +159,16 @@ func (l *eventLoop) runEventLoop() {
 
 func (l *eventLoop) chooseBatchInterval() time.Duration {
 	h := l.host
+	latencyInterval := max(l.commitLatency/roundsPerCommitLatency, h.config.BatchInterval)
 	distantInterval := min(h.slowness.MedianRoundTrip()*roundTripPercent/100, maxDistantBatchInterval)
-	longInterval := max(min(max(l.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval), distantInterval)
-	interval := longInterval
-	if distantInterval >= minSharedRoundInterval {
-		interval = min(interval, max(minSharedRoundInterval, requestsPerRound*l.requestGap, l.commitLatency/maxRoundsPerCommitLatency))
+	if distantInterval < minSharedRoundInterval {
+		l.hasShortRounds = false
+		return max(min(latencyInterval, maxBatchInterval), distantInterval)
 	}
-	l.hasShortRounds = interval <= longInterval*2/3
-	return interval
+	idleInterval := max(distantInterval*idleIntervalPercent/100, minSharedRoundInterval)
+	requestInterval := max(minSharedRoundInterval, requestsPerRound*l.requestGap, l.commitLatency/maxRoundsPerCommitLatency)
+	l.hasShortRounds = requestInterval <= distantInterval*2/3
+	return min(max(latencyInterval, idleInterval), max(distantInterval, maxBatchInterval), requestInterval)
 }
 
 // recordRound notes that a round starts with requestCount requests.
