@@ -20,9 +20,10 @@ import (
 const defaultContentType = "binary/octet-stream"
 
 var (
-	errVanished   = errors.New("the version no longer exists")
-	errUnreadable = errors.New("the version cannot be read")
-	errCycle      = errors.New("the version is a copy from this bucket; remove its metadata tristore-origin if the replication has no cycle")
+	errVanished      = errors.New("the version no longer exists")
+	errUnreadable    = errors.New("the version cannot be read")
+	errSingleVersion = errors.New("the target keeps only one version of this key")
+	errCycle         = errors.New("the version is a copy from this bucket; remove its metadata tristore-origin if the replication has no cycle")
 )
 
 func (r *replication) getIdentity(entry object.ListEntry) versionIdentity {
@@ -56,6 +57,9 @@ func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, curren
 	rule := w.findRule(entry.Key, version.Metadata.Tags)
 	if rule == nil {
 		return nil, nil, nil
+	}
+	if current != nil && isNullVersionID(current.versionID) && w.isCopy(current) && entry.VersionID != object.NullVersionID {
+		return nil, nil, errSingleVersion
 	}
 	source := &origin{versionIdentity: w.getIdentity(entry), incarnation: w.incarnation, number: entry.GetVersionNumber()}
 	header := http.Header{"Content-Type": {cmp.Or(version.Metadata.ContentType, defaultContentType)}}

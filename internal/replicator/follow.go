@@ -23,6 +23,8 @@ type followerState struct {
 	Watermark time.Time
 	// RequiredScanID, unless zero, holds the recovery point until this scan or a later one is complete.
 	RequiredScanID uint64
+	// HasUnlistedFailures means that the required scan is requested once the failure list is empty, because it would fail on the same keys before.
+	HasUnlistedFailures bool
 }
 
 func isCursorLost(err error) bool {
@@ -113,12 +115,13 @@ func (w *worker) followBatch(ctx context.Context, state *followerState) error {
 		return err
 	}
 	if hasUnlistedFailures {
-		// A scan would fail on the same keys, so an operator requests it. The cached map could miss one that began before the batch.
+		// The cached map could miss a scan that began before the batch.
 		m, err := w.Source.RefreshMap(ctx)
 		if err != nil {
 			return err
 		}
 		state.RequiredScanID = m.Buckets[w.bucket.Id].GetReplication().GetScanId() + 1
+		state.HasUnlistedFailures = true
 	}
 	state.Cursor = &page.Next
 	if !page.Watermark.IsZero() {
@@ -154,21 +157,28 @@ func (r *replication) groupEvents(events []feed.Event) (batch []*keyWork, hasGap
 }
 
 // pollScan clears the required scan once it is complete.
-func (w *worker) pollScan(ctx context.Context, state *followerState) error {
-	const tooManyFailures = "too many failed keys; correct them, and run 'tristore admin replication verify'"
+func (w *worker) pollScan(ctx context.Context, state *followerState) (err error) {
+	const tooManyFailures = "too many failed keys for a recovery point"
 	scanID := w.getCurrentScanID()
 	if scanID < state.RequiredScanID {
+		if state.HasUnlistedFailures && len(w.task.ListFailures()) == 0 {
+			_, err = requestScan(ctx, w.Buckets, w.bucket.Id)
+		}
 		w.task.SetPhase(tooManyFailures)
-		return nil
+		return err
 	}
-	w.task.SetPhase("waiting for the verification")
+	state.HasUnlistedFailures = false
 	for index := range int(w.bucket.Replication.TaskCount) {
 		var scan scanState
-		if _, err := w.task.ReadStoredState(ctx, w.formatScanJobID(scanID), index, &scan); err != nil || !scan.IsComplete {
+		if _, err := w.task.ReadStoredState(ctx, w.formatScanJobID(scanID), index, &scan); err != nil {
 			return err
 		}
 		if scan.HasUnlistedFailures {
-			state.RequiredScanID = scanID + 1
+			w.task.SetPhase(tooManyFailures)
+			return nil
+		}
+		if !scan.IsComplete {
+			w.task.SetPhase("waiting for the verification")
 			return nil
 		}
 	}

@@ -149,6 +149,11 @@ func isNullVersionID(versionID string) bool {
 	return versionID == "" || versionID == object.NullVersionID
 }
 
+// isDurable reports whether a write with versioning has created v. MinIO gives a key that ends in "/" only a null version.
+func (v *remoteVersion) isDurable() bool {
+	return !isNullVersionID(v.versionID) || strings.HasSuffix(v.key, "/")
+}
+
 func trimETag(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
 
 // listVersions leaves the position of a noncurrent delete marker within its key undefined.
@@ -249,14 +254,14 @@ func (b *RemoteBucket) readTags(ctx context.Context, version *remoteVersion) (ur
 
 func (b *RemoteBucket) writeTags(ctx context.Context, version *remoteVersion, tags url.Values) error {
 	if len(tags) == 0 {
-		_, err := callRemote(ctx, b.client.DeleteObjectTagging, &s3.DeleteObjectTaggingInput{Bucket: b.name, Key: &version.key, VersionId: &version.versionID})
+		_, err := callRemote(ctx, b.client.DeleteObjectTagging, &s3.DeleteObjectTaggingInput{Bucket: b.name, Key: &version.key, VersionId: version.getVersionID()})
 		return err
 	}
 	tagging := &types.Tagging{}
 	for key := range tags {
 		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &key, Value: new(tags.Get(key))})
 	}
-	_, err := callRemote(ctx, b.client.PutObjectTagging, &s3.PutObjectTaggingInput{Bucket: b.name, Key: &version.key, VersionId: &version.versionID, Tagging: tagging})
+	_, err := callRemote(ctx, b.client.PutObjectTagging, &s3.PutObjectTaggingInput{Bucket: b.name, Key: &version.key, VersionId: version.getVersionID(), Tagging: tagging})
 	return err
 }
 

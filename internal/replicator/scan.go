@@ -21,7 +21,7 @@ type scanState struct {
 	// LastKey is the last key that the present pass has synchronized.
 	LastKey    string
 	IsComplete bool
-	// HasUnlistedFailures keeps the scan from establishing a recovery point.
+	// HasUnlistedFailures keeps the scan from establishing a recovery point. It requests its successor once its failure list is empty.
 	HasUnlistedFailures bool
 	// MarkersDueTime, unless zero, is when the last of the delete markers that were too recent is due. They may precede
 	// the feed, so a second pass applies them.
@@ -51,7 +51,7 @@ func (r *replication) scanSpan(ctx context.Context, task *jobs.Task) error {
 	if err := task.Save(ctx); err != nil {
 		return err
 	}
-	for !state.MarkersDueTime.IsZero() || len(task.ListFailures()) > 0 {
+	for !state.MarkersDueTime.IsZero() && !state.HasUnlistedFailures || len(task.ListFailures()) > 0 {
 		task.SetPhase("complete, except for failed keys and recent delete markers")
 		if !timing.Sleep(ctx, deletionPollInterval) {
 			return ctx.Err()
@@ -67,7 +67,10 @@ func (r *replication) scanSpan(ctx context.Context, task *jobs.Task) error {
 			return err
 		}
 	}
-	return nil
+	if state.HasUnlistedFailures {
+		_, err = requestScan(ctx, r.Buckets, r.bucket.Id)
+	}
+	return err
 }
 
 // chooseSpan takes the division from the stored state of task 0, so that all tasks have the same one.

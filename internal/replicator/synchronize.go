@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -57,14 +58,18 @@ func (w *worker) synchronizeKey(ctx context.Context, work *keyWork) (err error) 
 		}
 	}
 	listed = &histories{}
-	// The target is read first, so that none of its versions is newer than the source's listing.
-	if listed.remote, err = w.target.listVersions(work.key, "", 8*keyPageSize).takeVersions(ctx, work.key); err != nil {
+	// The target is read first, so that none of its versions is newer than the source's listing. It has none of a key that it rejects.
+	if listed.remote, err = w.target.listVersions(work.key, "", 8*keyPageSize).takeVersions(ctx, work.key); err != nil && !isRejected(err) {
 		return err
 	}
 	if listed.source, err = w.listSource(work.key, "", keyPageSize).takeVersions(ctx, work.key); err != nil {
 		return err
 	}
-	return w.compareHistories(ctx, work, listed)
+	err = w.compareHistories(ctx, work, listed)
+	if len(listed.remote) == 0 && getRemoteError(err).status == http.StatusPreconditionFailed {
+		return fmt.Errorf("the target has the key and does not list it, as MinIO does below the name of another object: %w", err)
+	}
+	return err
 }
 
 func isConflict(err error) bool {
@@ -143,7 +148,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 
 // isCopy reports whether version is a durable copy from this bucket.
 func (w *worker) isCopy(version *remoteVersion) bool {
-	return version.origin != nil && version.origin.bucketID == w.bucket.Id && !isNullVersionID(version.versionID)
+	return version.origin != nil && version.origin.bucketID == w.bucket.Id && version.isDurable()
 }
 
 // comparison is one call of compareHistories.
@@ -283,7 +288,8 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, hadDeleteMarker 
 	if len(c.source) > 0 {
 		isDue = hadDeleteMarker || !c.Now().Before(c.source[0].Modified.Add(cluster.Duration(c.destination.DeletionDelayMs)))
 	}
-	if c.current.isDeleteMarker || !isDue || !c.replicatesMarker(c.work.key) {
+	// A deletion would destroy a null version that the target keeps in spite of versioning.
+	if c.current.isDeleteMarker || isNullVersionID(c.current.versionID) || !isDue || !c.replicatesMarker(c.work.key) {
 		return nil
 	}
 	if err := c.target.putDeleteMarker(ctx, c.work.key, ""); err != nil {

@@ -119,7 +119,7 @@ func (b *RemoteBucket) putVersion(ctx context.Context, u *upload) (*remoteVersio
 	if getRemoteError(err).status == http.StatusNotImplemented {
 		b.lacksConditions.Store(true)
 	}
-	if err == nil && isNullVersionID(created.versionID) {
+	if err == nil && !created.isDurable() {
 		err = fmt.Errorf("bucket %q: versioning is not enabled", *b.name)
 	}
 	return created, err

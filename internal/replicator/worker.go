@@ -32,7 +32,7 @@ var rejectionCodes = []string{
 }
 
 func isRejected(err error) bool {
-	return errors.Is(err, errCycle) || slices.Contains(rejectionCodes, getRemoteError(err).code)
+	return errors.Is(err, errCycle) || errors.Is(err, errSingleVersion) || slices.Contains(rejectionCodes, getRemoteError(err).code)
 }
 
 // worker synchronizes batches of keys for one task.

@@ -86,6 +86,8 @@ func (f *fixture) readInventory(name string) (files [][]byte) {
 
 func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
+		require(f.client.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: new(target)}))(f)
+		require(f.client.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: new(target)}))(f) // Without versioning.
 		f.putObject(source, "outside", "")
 		f.putObject(source, "p/null", "abc")
 		expected := []string{"p/null  true false 3"}

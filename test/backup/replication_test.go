@@ -15,7 +15,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/jobs"
 )
 
 const withMarkers, withoutMarkers = types.DeleteMarkerReplicationStatusEnabled, types.DeleteMarkerReplicationStatusDisabled
@@ -188,6 +190,68 @@ func TestVerificationRepairsTargetAndRejectedKeysAreListed(t *testing.T) {
 		f.expectFinding("BUCKET_JOB_FAILING")
 		f.deleteObject(source, "large", largeID)
 		f.waitForJob("replication", "an empty failure list", func(job adminapi.Job) bool { return len(job.Failures) == 0 })
+	})
+}
+
+func TestOverflowOfFailureListHoldsRecoveryPointUntilKeysAreCorrected(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		// All keys belong to one follower, and to one span of the scan.
+		putKeys := func(prefix string, metadataBytes int) {
+			var writers sync.WaitGroup
+			for number, count := 0, 0; count <= jobs.MaxFailures; number++ {
+				if key := fmt.Sprint(prefix, number); feed.IsPartitionOf(key, 0, len(f.Config.Nodes)) {
+					count++
+					writers.Go(func() {
+						input := &s3.PutObjectInput{Bucket: new(source), Key: &key, Metadata: map[string]string{"text": strings.Repeat("x", metadataBytes)}}
+						if _, err := f.client.PutObject(f.ctx, input); err != nil {
+							f.t.Error(err)
+						}
+					})
+				}
+			}
+			writers.Wait()
+		}
+		f.addDestination(0, false)
+		for _, prefix := range []string{"scanned-", "followed-"} {
+			putKeys(prefix, 2040)
+			putTime := time.Now()
+			f.startReplication(withoutMarkers)
+			time.Sleep(25 * time.Second)
+			if job := findJob(f.getStatus(), "replication"); job.CompleteUntil.After(putTime) {
+				f.t.Errorf("with the keys %s*, the recovery point is %v, expected none after %v", prefix, job.CompleteUntil, putTime)
+			}
+			f.expectFinding("BUCKET_JOB_FAILING")
+			putKeys(prefix, 1)
+			f.waitForRecoveryPoint()
+		}
+		if count := len(f.listTargetKeys("", "")); count != 2*(jobs.MaxFailures+1) {
+			f.t.Errorf("the target has %d versions, expected %d", count, 2*(jobs.MaxFailures+1))
+		}
+	})
+}
+
+func TestExpiredCursorStartsScan(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		require(adminapi.ChangeSettings.Call(f.ctx, f.admin, adminapi.Settings{Values: map[string]string{"feed_retention": "20s", "collection_interval": "5s"}}))(f)
+		f.addDestination(0, false)
+		f.startReplication(withoutMarkers)
+		f.waitForRecoveryPoint()
+		f.failurePercent.Store(100)
+		// One follower retries the first key, while the event of the second expires.
+		for number, count := 0, 0; count < 2; number++ {
+			if key := fmt.Sprint(number); feed.IsPartitionOf(key, 0, len(f.Config.Nodes)) {
+				f.putObject(source, key, "1")
+				time.Sleep(5 * time.Second)
+				count++
+			}
+		}
+		time.Sleep(50 * time.Second)
+		f.failurePercent.Store(0)
+		f.waitForRecoveryPoint()
+		if count := findJob(f.getStatus(), "verification").Counts["copied_versions"]; count != 1 {
+			f.t.Errorf("a scan has copied %d versions, expected 1", count)
+		}
+		f.expectEqualToSource(f.restore())
 	})
 }
 
