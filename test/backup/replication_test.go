@@ -155,6 +155,7 @@ func TestUnversionedSourceKeepsItsHistoryAtTarget(t *testing.T) {
 func TestVerificationRepairsTargetAndRejectedKeysAreListed(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putObject(source, "lost", "0")
 		for _, key := range []string{"lost", "retagged", "damaged", "overwritten", "marked"} {
 			f.putObject(source, key, "1")
 			f.putObject(source, key, "2")
@@ -163,7 +164,7 @@ func TestVerificationRepairsTargetAndRejectedKeysAreListed(t *testing.T) {
 		f.startReplication(withoutMarkers)
 		f.waitForRecoveryPoint()
 		versions := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: new(target), Prefix: new("lost")}))(f).Versions
-		f.deleteObject(target, "lost", versions[1].VersionId)
+		f.deleteObject(target, "lost", versions[2].VersionId)
 		require(0, f.putTag(target, "retagged", nil, "wrong"))(f)
 		metadata := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("damaged")}))(f).Metadata
 		require(f.client.PutObject(f.ctx, &s3.PutObjectInput{Bucket: new(target), Key: new("damaged"), Body: strings.NewReader("x"), Metadata: metadata}))(f)
