@@ -439,6 +439,9 @@ The README lists those that are still [open](../README.md#known-issues).
 - [What a PUT still costs](cpu-per-put.md)
 - [Shard payloads outside TLS's records](sealed-payloads.md)
 - [The phases of a recovery](recovery-phases.md)
+- [The system bucket, destinations and jobs](jobs.md)
+- [Replication of buckets](bucket-replication.md)
+- [Inventories](inventory.md)
 - [The master key and the key ring](master-key.md)
 - [Encryption at rest](encryption.md)
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -1,0 +1,53 @@
+# Replication of buckets
+
+The README asked for a backup that nothing could make: `rclone sync` drops versions and tags, and lists every key on each run.
+
+## Design
+
+Events only name keys. One synchronization reads both buckets, so the scan, the followers and the deleters can all repeat their work.
+
+**The cost per key.** Comparing both histories takes a listing and a HEAD per version, which is quadratic for a key that keeps changing. A new key is
+therefore one PUT with `If-None-Match: *`. A new version is one HEAD and one PUT: versions are copied oldest first, so the origin of the target's
+current version says what is missing. A test counts these requests. Anything unexpected falls back to the comparison.
+
+**The order of a restoration** is in a header of each copy.
+
+| Order by | Fails when |
+| --- | --- |
+| The target's own order | A verification copies a lost version after its successors |
+| The source's date | Gateways' clocks differ within a second, or the cluster time is reset |
+| The version number | A metadata recovery reuses the numbers of lost writes that the target has; an unversioned bucket has none |
+| **Incarnation, number, then the target's order** | An old version is copied after a recovery, and after its successors. The current one is then copied again, so it stays current. |
+
+**The scan is the verification.** Comparing only the listings' ETags would save two requests per version, but misses tags and metadata, which is
+exactly what a gap in the feed loses. A follower requests a scan by raising a counter in the bucket's configuration, after it has taken its cursor.
+That needs no coordinator. The price is that a gap restarts a scan in progress. Scanning by the feed's hash partitions would have made each key the
+business of one task, but lists the target once per task.
+
+**The target's key needs no right to delete.** A wrong current version, or a delete marker that the source has removed, is corrected by copying the
+current version again. A restoration drops the duplicates.
+
+**Deletions** wait for the delay, and also for the follower's watermark. Without the second, a short delay lets the copy of a version arrive after its deletion.
+They are a job of their own, so that a mass expiry does not hold the recovery point.
+
+**Failures.** An error that can only concern its key puts the key in the failure list at once. Another 4xx, or an unreadable source, does so after six
+attempts. A 5xx or a timeout never does, so a target in trouble stops the recovery point. The first version stopped a task at a full list; then 101 keys
+that the target refuses would have ended the backup of a bucket. Now copying continues, the recovery point stops, and a scan starts once the list is empty.
+
+**Parts are read twice** at the source, because the index has no MD5 of a part, and a target with Object Lock needs one before the body.
+
+## What MinIO showed
+
+The tests in virtual time, against tristore, passed at once. The first run against MinIO 2025-01-20 with unusual keys did not.
+
+| Key | MinIO | Effect, and change |
+| --- | --- | --- |
+| `dir/` | Stores a null version in a versioned bucket | Taken for suspended versioning, which blocked the task forever. One version is now accepted, and a second is a failed key. |
+| `a//b`, `../a` | Refuses the PUT, and also the listing | The key stayed in the failure list after its deletion. A refused listing now counts as empty. |
+| `a/b` beside `a` | Stores it, and does not list it | A restoration cannot find it. Only a verification, or a second version, reports it. |
+
+## Open
+
+- A batch ends with its slowest key, so one large object or one very hot key delays the other keys of its partition.
+- A new verification starts with an empty failure list, so the keys that the former one had listed are unlisted until it reaches them.
+- A request that timed out can still take effect after a later one. A late delete marker hides a live object at the target until the next verification.
