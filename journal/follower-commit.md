@@ -98,6 +98,7 @@ That is 52 requests a second for each store in place of 1,250. The follower's ap
 | As updates on the gateway's own connection | 2.5; 2.5; and 2.4; 2.4 with long rounds |
 | **Also no subscription for a retry, or while commits take three times as long as the fastest** | 2.0; 2.0 |
 
+A later run of the final code took 2.1 s, so this test still sits at its limit, and can fail.
 I blamed the handshakes and pongs of the new connections first. The cause was the subscriptions themselves: a split makes each of 432 gateways subscribe to 12 new ranges, just when the stores have a backlog.
 The updates were kept, because they need no second connection, no handler in the gateway and no check of the sender. The model charges a store only for what it receives, so it does not show the cost of sending them.
 

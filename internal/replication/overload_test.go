@@ -76,13 +76,13 @@ func (c *testCluster) measureFailover() (oldLeaderID uint32, duration time.Durat
 
 func TestFourthFailoverInFiveSecondsIsNotHeldDown(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		// absentCount is the number of former leaders that are down at each failure.
+		// absentCount bounds the former leaders that are down at a failure.
 		absentCount                     int
 		leadershipDuration, maxDuration time.Duration
 	}{
 		"leader has worked": {0, 800 * time.Millisecond, 450 * time.Millisecond},
-		// With few responsive voters, an election can need further attempts. A failover that is held down takes over a second.
-		"predecessor is silent": {1, 200 * time.Millisecond, 950 * time.Millisecond},
+		// With only five voters, an election can need further attempts. A failover that is held down takes over a second.
+		"predecessor is silent": {3, 200 * time.Millisecond, 950 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
