@@ -46,9 +46,12 @@ The recovery's own search for copies reads every table on the drives, and not th
 | | Rewriting | With name tables |
 | --- | --- | --- |
 | 1 of 100 photos of 160 KB on 6+6, in virtual time: blocks per drive | 653 | 1 (0.15%) |
-| 6 of 600 photos, 12 processes: bytes written | not run | 2,627 of 96,000,000, in 30 s |
+| 6 of 600 photos, 12 processes: bytes written | not run | 10,505 of 96,000,000, in 30 s |
 
-In that run, a tool with all files and the master key found 12 of 12 names and wrapped keys and decrypted all 6 photos after their deletion. After the erasure, and again after a recovery, it found none, and still decrypted the other 594.
+An earlier run, with the same thresholds, also rewrote 3.2 MB (3.3%). It had stopped repacking as soon as the counter, which includes merges, reached the size of the photos, so some extents were presumably
+small or not repacked. The test now waits until repacking has ended. The bound of 2% holds only from then on.
+
+In each run, a tool with all files and the master key found 12 of 12 names and wrapped keys and decrypted all 6 photos after their deletion. After the erasure, and again after a recovery, it found none, and still decrypted the other 594.
 
 By calculation, a full extent's table has 0.5 MB with keys of 64 bytes. A cycle at 4 PB reads and writes 2 TB of tables, which is about 10 Mbit/s on a link for half of the cycle, and makes 25 billion lookups, as before.
 An ingest extent that repacking leaves alone is rewritten once, at its first erasure. If that is true of all, and the cluster grows by a fifth per year, it adds 1.3% per cycle.
