@@ -78,6 +78,12 @@ and each snapshot that it received made the change log copy the notes of all its
 because an import can evict the batches of other groups, whose notes must be written with the deletion of their records.
 The 56,000 ranges were then created in 27 s and 24 s. The old code was not run on the idle machine, so that is not the change's own gain.
 
+### Each split listed once
+
+Every range repeated up to eight splits of its ancestors in the JSON of `admin ranges`. The response now has each split once. One later run took
+1.26 s, with 1.0 s of CPU in the busiest process. The listings took 1.95, 1.94 and 1.54 s, the two configurations 5.6 and 3.7 s, and DeleteBucket 9.0 s.
+Nothing was changed for those, so the listings and DeleteBucket are at their targets, without a margin.
+
 ## What stands in the way
 
 - Every range costs a Raft round: at least 16 messages per read, and 50 to 70 when the processors are saturated.

@@ -11,11 +11,11 @@ import (
 // These are measured; see docs/scaling.md.
 const (
 	indexBytesPerObject   = 144
-	controlBytesPerExtent = 52
+	controlBytesPerExtent = 50
 	// A range that has split by size is half full.
 	rangeFillFraction = 0.5
-	// passKeysPerSecond is the rate of one store in a lifecycle pass or an audit.
-	passKeysPerSecond = 150_000
+	// passKeysPerSecond is the rate of one store in a lifecycle pass. An audit is faster.
+	passKeysPerSecond = 70_000
 )
 
 // metadataPlan is the size of the index and of control, and the duration of a job that visits every key.
