@@ -40,7 +40,8 @@ They could already delete any row of the index.
 | Keys examined for lifecycle rules after that kill | 0% | 0% | |
 
 The limit is 200,000 keys/s per store. The lifecycle run took 11.3 s, of which up to 2 s wait for two collection intervals. The store that leads most ranges
-decides the rest: the leaders of idle ranges are not balanced.
+decides the rest: the leaders of idle ranges are not balanced. A run with a tenth of the rows on the idle machine took 2.9 s and 1.9 s, most of them fixed
+delays, which would extrapolate to 27 and 19 hours.
 
 The first test of a resumed audit interrupted it after 50 ms of virtual time, before any leader had the request. The second waited for a stored result,
 and failed under load because both ranges had finished. It now fails the audit's last change of the header.

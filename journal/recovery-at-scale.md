@@ -43,8 +43,10 @@ One run each. The first three are Go benchmarks in `internal/recovery` on an idl
 | Plan, with every store lost | 0.6 s | 184 MiB, with the 112,000 manifests, which is what control's leader caches |
 | Search of 2 million relocations, each in its own link, for 10,000 deletions, on one goroutine | 52 s, with building the log | 471 MiB, and 32 MiB of scratch |
 | `admin undelete` of 30,000 small objects in one range; 12 processes on 4 busy cores | 6.0 s before the first object, then 5,900 objects/s, at 526 µs of server CPU each | 166 MiB RSS |
+| The same for 100,000 objects in 72 ranges with 720,000 other rows; 32 idle cores | 8.5 s before the first object, then 14,300 objects/s, at 988 µs each | 273 MiB RSS |
 
-The first 4 s of `undelete` wait for the log. **Its target of 10,000 objects/s is not shown**: the run on the idle machine reached its timeout while it wrote the objects.
+The first 4 s of `undelete` wait for the log. With that wait and the search, the second run restored 6,500 objects/s, against a target of 10,000.
+Its search also read the log of the 820,000 writes just before. No run compared two sizes of the index with the same log.
 
 ## What stands in the way
 
