@@ -48,6 +48,21 @@ The last run at 2,800 PUT/s, in µs per PUT, reads included:
 The sockets, the cipher, the shard files and the four passes take 1,270 µs here, mostly in proportion to the bytes. Half of 0.4.0's total in that run is 1,345, so work on the rest alone cannot reach the target on this machine.
 The floor of 735 µs assumed a cipher of 10 GB/s and copies between warm caches.
 
+## A second attempt
+
+The target is still missed. Side by side on 8 AMD EPYC processors each, a PUT takes 1.08 to 1.14 times the time of 0.4.0 at 1,200 PUT/s. At 3,000 PUT/s it takes 0.84 to 0.89 times,
+but both versions were then overloaded, because three clusters shared the machine.
+
+| Change | Its own gain | Evidence |
+| --- | --- | --- |
+| [A shortest stripe interval of 28 ms](stripe-interval.md#a-shortest-interval-of-28-ms) | 7 to 13% at 1,200 PUT/s, for 4 to 6 ms | Three runs |
+| [Reused goroutines for shard files](storage-path.md#what-was-kept) | 2.3% without a simulated delay, and at most 0.7% with it. It is not in the ratios above. | Profiles |
+| Decrypting a verified record without copying it first | One copy of each small GET; not timed | |
+| Not kept: small stripes of up to 8 MiB on 18+18 | At 2,400 PUT/s: 3,015, 2,889 and 3,060 µs, against 3,072, 2,972 and 3,083. At 3,000 PUT/s it was worse in two of three runs. | Three runs |
+| Not kept: prefetching the cipher's input or output | None | Microbenchmark |
+
+Outside the cipher, the kernel, copies and MD5, no function has more than 2% of the profile. I found no redesign that keeps both the two passes of `crypto/cipher` on the wire and the 36 units of a stripe, and halves the total.
+
 ## The next bottleneck
 
 **AES-GCM** is the largest item in user space. `crypto/cipher` uses 128-bit instructions, and seals 2.8 to 3.2 GB/s on a Xeon, whether the input is cached or not. Two ways remain, and neither was taken:
