@@ -61,6 +61,17 @@ but both versions were then overloaded, because three clusters shared the machin
 | Not kept: small stripes of up to 8 MiB on 18+18 | At 2,400 PUT/s: 3,015, 2,889 and 3,060 µs, against 3,072, 2,972 and 3,083. At 3,000 PUT/s it was worse in two of three runs. | Three runs |
 | Not kept: prefetching the cipher's input or output | None | Microbenchmark |
 
+Signed payloads and twelve gateways ran only at a small scale: the 42 processes and the client shared four cores of a very busy Xeon. The versions alternated, for 5 s each, and every run met the objective.
+
+| | | PUT p50 / p99, ms | GET p50 / p99, ms | µs per PUT |
+| --- | --- | --- | --- | --- |
+| Signed, 450 PUT/s on one gateway | 0.4.0 | 116 / 207; 118 / 190; 126 / 195 | 35 / 91; 35 / 64; 36 / 87 | 3,354; 3,262; 3,738 |
+| | Now | 77 / 122; 79 / 166; 75 / 128 | 33 / 71; 33 / 101; 33 / 73 | 3,565; 3,670; 3,622 |
+| Twelve gateways, 300 PUT/s in all | 0.4.0 | 124 / 207; 128 / 223; 126 / 219 | 30 / 51; 31 / 55; 31 / 60 | 8,408; 8,387; 8,735 |
+| | Now | 73 / 170; 75 / 199; 79 / 162 | 34 / 97; 35 / 150; 37 / 124 | 9,975; 9,562; 10,129 |
+
+The shorter median of PUTs holds in both. With twelve gateways the GETs are slower than in 0.4.0, and their p99 is at least twice as long. The four cores were nearly full, and I did not establish the cause.
+
 Outside the cipher, the kernel, copies and MD5, no function has more than 2% of the profile. I found no redesign that keeps both the two passes of `crypto/cipher` on the wire and the 36 units of a stripe, and halves the total.
 
 ## The next bottleneck
