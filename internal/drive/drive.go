@@ -58,6 +58,7 @@ type drive struct {
 	syncedGroups map[uint32]bool
 	// groupBytes has the total file size of each group. Every listing of the group corrects it.
 	groupBytes map[uint32]int64
+	fileTables map[uint32]*fileTable // By group.
 	volume     drivefs.Volume
 	// refusedBytes is the size of the last write that was refused for lack of space.
 	refusedBytes int64
@@ -71,7 +72,7 @@ func openDrive(shared *environment, filesystem drivefs.FS, root drivefs.Volume, 
 		scheduler:       newScheduler(shared.config.Source),
 		superblockToken: make(chan struct{}, 1), nextSuperblockCopy: max(staleCopy, 0),
 		fences: loaded.fences, deletionTimes: map[uint64]time.Time{},
-		writers: map[fileKey]*fileWriter{}, syncedGroups: map[uint32]bool{}, groupBytes: map[uint32]int64{},
+		writers: map[fileKey]*fileWriter{}, syncedGroups: map[uint32]bool{}, groupBytes: map[uint32]int64{}, fileTables: map[uint32]*fileTable{},
 	}
 	d.filesystem = pinnedFS{FS: filesystem, checkDirectory: d.checkDirectory}
 	if d.fences.GroupGenerations == nil {

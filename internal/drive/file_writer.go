@@ -102,6 +102,7 @@ func (w *fileWriter) takeBatch() []operation {
 		w.queue, w.isRunning = nil, false
 		if w.file == nil {
 			delete(w.drive.writers, w.key)
+			w.drive.recordModificationLocked(w.key)
 		}
 		return nil
 	}

@@ -61,14 +61,14 @@ func handleShardMethod[Response rpc.Message](
 }
 
 func handleGroupMethod[Response rpc.Message](
-	s *Service, method rpc.Method[*drivepb.GroupRequest, Response], handler func(*drive, *drivepb.GroupRequest) (Response, error),
+	s *Service, method rpc.Method[*drivepb.GroupRequest, Response], handler func(context.Context, *drive, *drivepb.GroupRequest) (Response, error),
 ) {
-	method.Handle(s.config.Transport, func(_ context.Context, request *drivepb.GroupRequest) (response Response, _ error) {
+	method.Handle(s.config.Transport, func(ctx context.Context, request *drivepb.GroupRequest) (response Response, _ error) {
 		target, err := s.findDrive(request.DriveId)
 		if err != nil {
 			return response, err
 		}
-		return handler(target, request)
+		return handler(ctx, target, request)
 	})
 }
 
@@ -109,12 +109,12 @@ func (s *Service) registerHandlers() {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount, call.Generation)
 	})
 	fenceGroupMethod.Handle(s.config.Transport, s.handleFenceGroup)
-	handleGroupMethod(s, listShardFilesMethod, func(target *drive, request *drivepb.GroupRequest) (*drivepb.ShardFileList, error) {
-		return target.listShardFiles(request.GroupId)
+	handleGroupMethod(s, listShardFilesMethod, func(ctx context.Context, target *drive, request *drivepb.GroupRequest) (*drivepb.ShardFileList, error) {
+		return target.listShardFiles(ctx, request.GroupId)
 	})
 	s.registerTombstoneHandlers()
 	s.registerLinkProbe()
-	handleGroupMethod(s, listGroupsMethod, func(target *drive, _ *drivepb.GroupRequest) (*drivepb.GroupList, error) {
+	handleGroupMethod(s, listGroupsMethod, func(_ context.Context, target *drive, _ *drivepb.GroupRequest) (*drivepb.GroupList, error) {
 		groupIDs, err := target.listGroups()
 		return &drivepb.GroupList{GroupIds: groupIDs}, err
 	})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/drive/drivepb"
 )
 
 // read returns blocks with their states. If allowCache is set it tries the page cache first, but only
@@ -90,43 +89,22 @@ func (d *drive) readBlocks(file drivefs.File, key fileKey, firstBlock uint32, bl
 }
 
 // listDirectory treats a missing directory of a working drive as empty.
-func (d *drive) listDirectory(directory string) ([]drivefs.Entry, error) {
-	entries, err := d.filesystem.List(directory)
+func (d *drive) listDirectory(directory string) ([]string, error) {
+	names, err := d.filesystem.ListNames(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return entries, d.checkDirectory()
-}
-
-func (d *drive) listShardFiles(groupID uint32) (*drivepb.ShardFileList, error) {
-	entries, err := d.listDirectory(formatGroupDirectory(groupID))
-	if err != nil {
-		return nil, err
-	}
-	list := &drivepb.ShardFileList{}
-	var totalBytes int64
-	for _, entry := range entries {
-		if key, isShardFile := parseShardFileName(groupID, entry.Name); isShardFile {
-			list.Files = append(list.Files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
-			totalBytes += entry.Size
-		} else if extentID, isTombstone := parseTombstoneName(groupID, entry.Name); isTombstone {
-			list.TombstoneExtentIds = append(list.TombstoneExtentIds, extentID)
-		}
-	}
-	d.mutex.Lock()
-	d.groupBytes[groupID] = totalBytes
-	d.mutex.Unlock()
-	return list, nil
+	return names, d.checkDirectory()
 }
 
 func (d *drive) listGroups() ([]uint32, error) {
-	entries, err := d.listDirectory(shardsDirectory)
+	names, err := d.listDirectory(shardsDirectory)
 	if err != nil {
 		return nil, err
 	}
 	var groupIDs []uint32
-	for _, entry := range entries {
-		if groupID, err := strconv.ParseUint(entry.Name, 10, 32); err == nil {
+	for _, name := range names {
+		if groupID, err := strconv.ParseUint(name, 10, 32); err == nil {
 			groupIDs = append(groupIDs, uint32(groupID))
 		}
 	}
@@ -139,7 +117,7 @@ func (d *drive) measureShardBytes() {
 	groupIDs, err := d.listGroups()
 	for index := 0; err == nil && index < len(groupIDs); index++ {
 		if err = d.getFailure(); err == nil {
-			_, err = d.listShardFiles(groupIDs[index])
+			_, err = d.listShardFiles(context.Background(), groupIDs[index])
 		}
 	}
 	if err != nil && !errors.Is(err, ErrUnavailable) {

@@ -37,6 +37,8 @@ type FS interface {
 	List(directory string) ([]Entry, error)
 	// ListNames is List without the sizes, for which a disk must read every inode.
 	ListNames(directory string) ([]string, error)
+	// ReadSize returns the size of a file.
+	ReadSize(name string) (int64, error)
 	// SyncDirectory makes the creations and removals in a directory durable.
 	SyncDirectory(directory string) error
 	// Stat describes the filesystem that holds a directory.

@@ -262,6 +262,19 @@ func (m *Memory) ListNames(directory string) (names []string, err error) {
 	return names, err
 }
 
+// ReadSize implements FS.
+func (m *Memory) ReadSize(name string) (size int64, err error) {
+	err = m.runInDirectory(OperationMetadata, path.Dir(name), func(directory *inode) error {
+		node := directory.children[path.Base(name)]
+		if node == nil {
+			return fs.ErrNotExist
+		}
+		size = node.current.size
+		return nil
+	})
+	return size, err
+}
+
 // SyncDirectory implements FS.
 func (m *Memory) SyncDirectory(directory string) error {
 	return m.runInDirectory(OperationSync, directory, func(node *inode) error {

@@ -104,6 +104,15 @@ func (o OS) ListNames(directory string) (names []string, err error) {
 	return names, err
 }
 
+// ReadSize implements FS.
+func (o OS) ReadSize(name string) (int64, error) {
+	info, err := os.Lstat(o.resolve(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 // SyncDirectory implements FS.
 func (o OS) SyncDirectory(directory string) error {
 	file, err := os.Open(o.resolve(directory))

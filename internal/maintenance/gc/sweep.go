@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,17 +97,24 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Map: s.Source.Map(), Quarantine: s.getQuarantine(groupID)}
-	strays, blockCounts, tombstones, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
-		files.UntrimmedCount += countUntrimmedFiles(row, blockCounts[row.Id], files.Map.Header.CollectableEpoch)
-		delete(strays, row.Id)
 		rows = append(rows, row)
 		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("list extents of group %d: %w", groupID, err)
 	}
+	// The extents that are allocated meanwhile look like strays, until sweepStrayFiles reads their rows.
+	strays := map[uint64][]drive.Shard{}
+	tombstones, unlistedDriveIDs, listErr := s.visitShardFiles(ctx, groupID, func(address drive.Address, file drive.ShardFile) {
+		index, hasRow := slices.BinarySearchFunc(rows, file.ExtentID, func(row *clusterpb.Extent, id uint64) int { return cmp.Compare(row.Id, id) })
+		if hasRow {
+			files.UntrimmedCount += countUntrimmedFiles(rows[index], []uint32{file.BlockCount}, files.Map.Header.CollectableEpoch)
+		} else {
+			strays[file.ExtentID] = append(strays[file.ExtentID], drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot})
+		}
+	})
 	// A drive that did not answer keeps its quarantines, so that its node's restarts do not prolong them.
 	maps.DeleteFunc(files.Quarantine, func(shard drive.Shard, _ time.Time) bool {
 		return !slices.Contains(unlistedDriveIDs, shard.DriveID) && !slices.Contains(strays[shard.ExtentID], shard)
@@ -156,13 +164,11 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 	return errors.Join(failures...)
 }
 
-// listShardFiles returns, by extent, the files of a group on those of its drives that answer, and their lengths.
-// It also returns the tombstones.
-func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (
-	shards map[uint64][]drive.Shard, blockCounts map[uint64][]uint32, tombstones []tombstone, unlistedDriveIDs []uint64, _ error,
+// visitShardFiles visits the files of a group on those of its drives that answer, one drive at a time. It returns their tombstones.
+func (s *sweeper) visitShardFiles(ctx context.Context, groupID uint32, visit func(drive.Address, drive.ShardFile)) (
+	tombstones []tombstone, unlistedDriveIDs []uint64, _ error,
 ) {
 	clusterMap := s.Source.Map()
-	shards, blockCounts = map[uint64][]drive.Shard{}, map[uint64][]uint32{}
 	var failures []error
 	for _, driveID := range clusterMap.Groups[groupID].GetDriveIds() {
 		if !clusterMap.IsDriveOnline(driveID) {
@@ -182,11 +188,10 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (
 			unlistedDriveIDs = append(unlistedDriveIDs, driveID)
 		}
 		for _, file := range files {
-			shards[file.ExtentID] = append(shards[file.ExtentID], drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot})
-			blockCounts[file.ExtentID] = append(blockCounts[file.ExtentID], file.BlockCount)
+			visit(address, file)
 		}
 	}
-	return shards, blockCounts, tombstones, unlistedDriveIDs, errors.Join(failures...)
+	return tombstones, unlistedDriveIDs, errors.Join(failures...)
 }
 
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {

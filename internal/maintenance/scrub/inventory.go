@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -29,6 +30,8 @@ const (
 	trimGracePeriod = 10 * time.Second
 	// newestFileCount exceeds the number of extents that are written in one group at the same time.
 	newestFileCount = 16
+	// maxListedFileCount bounds the files of the listings that are in memory at once.
+	maxListedFileCount = 256_000
 )
 
 // groupInventory is what the last inventory of a group left for the next.
@@ -105,7 +108,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 		inventory.lostRecordCounts = nil
 		return err
 	}
-	fileLengths, listErr := s.listFileLengths(ctx, groupID)
+	fileLengths, listErr := s.listFileLengths(ctx, groupID, rows)
 	failures := []error{listErr}
 	hasDriveReturned := !inventory.returned.IsEmpty()
 	slices.SortFunc(rows, func(a, b *clusterpb.Extent) int { return cmp.Compare(b.SealedMs, a.SealedMs) })
@@ -137,30 +140,50 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	return errors.Join(failures...)
 }
 
-// listFileLengths returns block counts by slot and extent ID. The entry of a slot that was not listed is nil.
-func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[uint64]uint32, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+// slotLengths holds, by extent ID, the block counts of one slot's files that differ from those of their rows. An absent file has zero.
+type slotLengths map[uint64]uint32
+
+func (l slotLengths) getBlockCount(row *clusterpb.Extent) uint32 {
+	if blockCount, differs := l[row.Id]; differs {
+		return blockCount
+	}
+	return row.BlockCount
+}
+
+// listFileLengths compares the files of each slot with rows. The entry of a slot that was not listed is nil.
+func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32, rows []*clusterpb.Extent) ([]slotLengths, error) {
 	clusterMap := s.config.Source.Map()
 	group := clusterMap.Groups[groupID]
-	fileLengths, failures := make([]map[uint64]uint32, len(group.DriveIds)), make([]error, len(group.DriveIds))
-	var listings sync.WaitGroup
+	fileLengths, failures := make([]slotLengths, len(group.DriveIds)), make([]error, len(group.DriveIds))
+	var listings errgroup.Group
+	listings.SetLimit(max(maxListedFileCount/len(rows), 1))
 	for slot := range clusterMap.FindOnlineSlots(group).All() {
-		listings.Go(func() {
+		listings.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
 			var files []drive.ShardFile
-			if files, failures[slot] = s.config.Drives.ListShardFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), groupID); failures[slot] != nil {
-				return
+			if files, failures[slot] = s.config.Drives.ListShardFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), groupID); failures[slot] == nil {
+				fileLengths[slot] = compareFiles(rows, files, slot)
 			}
-			fileLengths[slot] = make(map[uint64]uint32, len(files))
-			for _, file := range files {
-				if file.Slot == slot {
-					fileLengths[slot][file.ExtentID] = file.BlockCount
-				}
-			}
+			return nil
 		})
 	}
-	listings.Wait()
-	return fileLengths, errors.Join(failures...)
+	return fileLengths, errors.Join(listings.Wait(), errors.Join(failures...))
+}
+
+func compareFiles(rows []*clusterpb.Extent, files []drive.ShardFile, slot int) slotLengths {
+	blockCounts, lengths := make(map[uint64]uint32, len(files)), slotLengths{}
+	for _, file := range files {
+		if file.Slot == slot {
+			blockCounts[file.ExtentID] = file.BlockCount
+		}
+	}
+	for _, row := range rows {
+		if blockCounts[row.Id] != row.BlockCount {
+			lengths[row.Id] = blockCounts[row.Id]
+		}
+	}
+	return lengths
 }
 
 // probeNewestFiles sets the length to zero for those of a slot's newest files that lack their last block.
@@ -168,16 +191,16 @@ func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[u
 // the sealed one. Each file is probed once after its seal, and the newest again when their drive has returned.
 // That of a provisional seal is never trimmed and has no time of its seal, so every inventory probes it.
 // rows are ordered newest first.
-func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInventory, rows []*clusterpb.Extent, slot int, fileLengths map[uint64]uint32) error {
+func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInventory, rows []*clusterpb.Extent, slot int, fileLengths slotLengths) error {
 	probedSealMs, wasProbed := inventory.probedSealMs[slot]
 	remainingCount := 0
 	if inventory.returned.Contains(slot) {
 		remainingCount = newestFileCount
 	}
 	for _, row := range rows {
-		isDue := fileLengths[row.Id] == row.BlockCount && (remainingCount > 0 || wasProbed && row.SealedMs > probedSealMs)
+		isDue := fileLengths.getBlockCount(row) == row.BlockCount && (remainingCount > 0 || wasProbed && row.SealedMs > probedSealMs)
 		if row.HasProvisionalSeal {
-			isDue = fileLengths[row.Id] >= row.BlockCount && findCompleteSlots(row).Contains(slot)
+			isDue = fileLengths.getBlockCount(row) >= row.BlockCount && findCompleteSlots(row).Contains(slot)
 		}
 		if !isDue {
 			continue
@@ -201,10 +224,10 @@ func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInvento
 // compareFileLengths marks the slots whose file is absent or short. A file that is too long was not
 // trimmed after the seal, or was rolled back to a time when its length included unwritten space, so it
 // is verified before it is trimmed.
-func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent, fileLengths []map[uint64]uint32) error {
+func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent, fileLengths []slotLengths) error {
 	var damaged, untrimmed erasure.SlotSet
 	for slot := range findCompleteSlots(row).All() {
-		switch length := fileLengths[slot][row.Id]; {
+		switch length := fileLengths[slot].getBlockCount(row); {
 		case fileLengths[slot] == nil:
 		case length < row.BlockCount:
 			damaged = damaged.With(slot)
@@ -241,10 +264,10 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 
 // checkSalvagedShards returns the salvaged slots whose files have shrunk to repair, or all of them if a drive has
 // returned, which may hold blocks of a lost stripe again.
-func (s *Scrubber) checkSalvagedShards(ctx context.Context, row *clusterpb.Extent, fileLengths []map[uint64]uint32, hasDriveReturned bool) error {
+func (s *Scrubber) checkSalvagedShards(ctx context.Context, row *clusterpb.Extent, fileLengths []slotLengths, hasDriveReturned bool) error {
 	var retried erasure.SlotSet
 	for _, shard := range row.SalvagedShards {
-		if lengths := fileLengths[shard.Slot]; hasDriveReturned || lengths != nil && lengths[row.Id] < shard.BlockCount {
+		if lengths := fileLengths[shard.Slot]; hasDriveReturned || lengths != nil && lengths.getBlockCount(row) < shard.BlockCount {
 			retried = retried.With(int(shard.Slot))
 		}
 	}

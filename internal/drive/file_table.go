@@ -1,0 +1,173 @@
+package drive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/tristore/tristore/internal/drive/drivepb"
+)
+
+const (
+	// Each listing reads the lengths of recheckedFileCount known files again, in rotation, to find those that were changed
+	// outside this process. A group with fewer files is thus read completely.
+	recheckedFileCount = 256
+	// Beyond maxUnscheduledFileCount lengths, a listing waits for the scheduler before each batch of scheduledFileCount.
+	maxUnscheduledFileCount = 2 * recheckedFileCount
+	scheduledFileCount      = 16
+
+	unknownBlockCount = math.MaxUint32
+)
+
+// fileEntry is a shard file in a fileTable.
+type fileEntry struct {
+	extentID         uint64
+	slot, blockCount uint32
+}
+
+func compareFileEntries(a, b fileEntry) int {
+	return cmp.Or(cmp.Compare(a.extentID, b.extentID), cmp.Compare(a.slot, b.slot))
+}
+
+// fileTable holds the lengths of one group's files, because a disk seeks for each inode. The directory alone decides
+// which files exist. A listing that times out keeps the lengths that it has read.
+type fileTable struct {
+	// listingToken is full during a listing, and guards the next two fields.
+	listingToken chan struct{}
+	entries      []fileEntry // Sorted.
+	recheckIndex int
+
+	// modifiedKeys has the files whose writers have ended since the last listing. drive.mutex guards it.
+	modifiedKeys map[fileKey]bool
+}
+
+// recordModificationLocked follows the last operation of a fileWriter.
+func (d *drive) recordModificationLocked(key fileKey) {
+	if table := d.fileTables[key.groupID()]; table != nil {
+		table.modifiedKeys[key] = true
+	}
+}
+
+func (d *drive) findFileTable(groupID uint32) *fileTable {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.fileTables[groupID] == nil {
+		d.fileTables[groupID] = &fileTable{listingToken: make(chan struct{}, 1), modifiedKeys: map[fileKey]bool{}}
+	}
+	return d.fileTables[groupID]
+}
+
+// listShardFiles reflects every modification that this process has completed before the call.
+func (d *drive) listShardFiles(ctx context.Context, groupID uint32) (*drivepb.ShardFileList, error) {
+	table := d.findFileTable(groupID)
+	select {
+	case table.listingToken <- struct{}{}:
+		defer func() { <-table.listingToken }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	d.forgetModifiedLengths(table, groupID)
+	names, err := d.listDirectory(formatGroupDirectory(groupID))
+	if err != nil {
+		return nil, err
+	}
+	list := &drivepb.ShardFileList{TombstoneExtentIds: table.replaceEntries(groupID, names)}
+	if err := d.readUnknownLengths(ctx, table); err != nil {
+		return nil, err
+	}
+	var totalBytes int64
+	for _, entry := range table.entries {
+		if entry.blockCount != unknownBlockCount {
+			list.Files = append(list.Files, &drivepb.ShardFile{ExtentId: entry.extentID, Slot: entry.slot, BlockCount: entry.blockCount})
+			totalBytes += int64(entry.blockCount) * BlockSize
+		}
+	}
+	d.mutex.Lock()
+	d.groupBytes[groupID] = totalBytes
+	d.mutex.Unlock()
+	return list, d.checkDirectory()
+}
+
+// forgetModifiedLengths covers the files that have a writer, or had one since the last listing.
+func (d *drive) forgetModifiedLengths(table *fileTable, groupID uint32) {
+	d.mutex.Lock()
+	keys := table.modifiedKeys
+	table.modifiedKeys = map[fileKey]bool{}
+	for key := range d.writers {
+		if key.groupID() == groupID {
+			keys[key] = true
+		}
+	}
+	d.mutex.Unlock()
+	for key := range keys {
+		if index, found := slices.BinarySearchFunc(table.entries, fileEntry{extentID: key.extentID, slot: uint32(key.slot)}, compareFileEntries); found {
+			table.entries[index].blockCount = unknownBlockCount
+		}
+	}
+}
+
+// replaceEntries makes the table hold the shard files among names, and forgets the lengths that are due for a recheck.
+func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExtentIDs []uint64) {
+	entries := make([]fileEntry, 0, len(names))
+	for _, name := range names {
+		if key, isShardFile := parseShardFileName(groupID, name); isShardFile {
+			entry := fileEntry{extentID: key.extentID, slot: uint32(key.slot), blockCount: unknownBlockCount}
+			if index, found := slices.BinarySearchFunc(t.entries, entry, compareFileEntries); found {
+				entry = t.entries[index]
+			}
+			entries = append(entries, entry)
+		} else if extentID, isTombstone := parseTombstoneName(groupID, name); isTombstone {
+			tombstoneExtentIDs = append(tombstoneExtentIDs, extentID)
+		}
+	}
+	slices.SortFunc(entries, compareFileEntries)
+	for range min(recheckedFileCount, len(entries)) {
+		t.recheckIndex = (t.recheckIndex + 1) % len(entries)
+		entries[t.recheckIndex].blockCount = unknownBlockCount
+	}
+	t.entries = entries
+	return tombstoneExtentIDs
+}
+
+// readUnknownLengths leaves the length of a file unknown if it was deleted meanwhile.
+func (d *drive) readUnknownLengths(ctx context.Context, table *fileTable) error {
+	var unknown []*fileEntry
+	for index := range table.entries {
+		if table.entries[index].blockCount == unknownBlockCount {
+			unknown = append(unknown, &table.entries[index])
+		}
+	}
+	unscheduledCount := min(len(unknown), maxUnscheduledFileCount)
+	if err := d.readLengths(unknown[:unscheduledCount]); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(unknown[unscheduledCount:], scheduledFileCount) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		grant, err := d.scheduler.acquire(ctx, ClassRepair, 0)
+		if err != nil {
+			return err
+		}
+		err = d.readLengths(batch)
+		if d.scheduler.release(grant); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *drive) readLengths(entries []*fileEntry) error {
+	for _, entry := range entries {
+		size, err := d.filesystem.ReadSize(ShardFilePath(entry.extentID, int(entry.slot)))
+		if err == nil {
+			entry.blockCount = uint32(size / BlockSize)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
