@@ -34,6 +34,11 @@ const (
 	maxSiteRate     = 256 << 20
 	// The round trip without a queue is the lowest of the current and the previous period of baseRoundTripPeriod.
 	baseRoundTripPeriod = 5 * time.Minute
+	// A round trip that stays within maxRouteJitter for routeChangePeriod at minSiteRate, at most maxRouteIncrease above the base,
+	// belongs to a new route. A queue would vary by more.
+	routeChangePeriod = 20 * time.Second
+	maxRouteJitter    = 5 * time.Millisecond
+	maxRouteIncrease  = 100 * time.Millisecond
 	// Limited transfers pause for drainTime at the end of every drainPeriod of the wall clock. All nodes do so together, so the queues
 	// empty. A node would otherwise take a standing queue for part of the round trip, and add its target delay to that.
 	drainPeriod = 10 * time.Second
@@ -67,6 +72,32 @@ type siteRate struct {
 
 	baseRoundTrip, previousBaseRoundTrip time.Duration
 	basePeriodTime                       time.Time
+	// The probes since the rate has reached minSiteRate, or since the last routeChangePeriod.
+	stall roundTripSample
+}
+
+// roundTripSample describes consecutive probes. The zero value has none.
+type roundTripSample struct {
+	startTime     time.Time
+	lowest, total time.Duration
+	count         int
+}
+
+// detectRouteChange raises the base round trip. The rate would otherwise stay minimal for up to twice baseRoundTripPeriod.
+func (r *siteRate) detectRouteChange(now time.Time, roundTrip time.Duration) {
+	sample := &r.stall
+	if sample.count == 0 || r.bytesPerSecond > minSiteRate {
+		*sample = roundTripSample{startTime: now, lowest: roundTrip}
+	}
+	sample.lowest, sample.total, sample.count = min(sample.lowest, roundTrip), sample.total+roundTrip, sample.count+1
+	if now.Sub(sample.startTime) < routeChangePeriod {
+		return
+	}
+	isSteady := sample.count >= int(routeChangePeriod/time.Second) && sample.total/time.Duration(sample.count)-sample.lowest <= maxRouteJitter
+	if isSteady && sample.lowest-min(r.baseRoundTrip, r.previousBaseRoundTrip) <= maxRouteIncrease {
+		r.baseRoundTrip, r.previousBaseRoundTrip = sample.lowest, sample.lowest
+	}
+	*sample = roundTripSample{}
 }
 
 // computeDelay deducts the time since its last call from debtBytes, and returns the delay until the next transfer may start.
@@ -104,6 +135,7 @@ func (r *siteRate) recordProbe(now time.Time, roundTrip, targetDelay time.Durati
 	}
 	r.baseRoundTrip = min(r.baseRoundTrip, roundTrip)
 	if wasConnected {
+		r.detectRouteChange(now, roundTrip)
 		delay := roundTrip - min(r.baseRoundTrip, r.previousBaseRoundTrip)
 		r.adjustRate(now, float64(delay)/float64(targetDelay))
 	}

@@ -110,3 +110,25 @@ func TestMinimumRateAppliesToEarlierTransfersOfTheSite(t *testing.T) {
 		}
 	})
 }
+
+func TestRateRecoversFromALongerRouteButNotFromAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		roundTrip, jitter time.Duration
+		expectsRecovery   bool
+	}{
+		"longer route":    {70 * ms, 2 * ms, true},
+		"queue of TCP":    {70 * ms, 40 * ms, false},
+		"full deep queue": {300 * ms, 0, false},
+	} {
+		rate, now := &siteRate{bytesPerSecond: initialSiteRate}, time.Now()
+		rate.recordProbe(now, 20*ms, sharedProbeDelay, nil)
+		for index := range 600 { // One minute.
+			now = now.Add(100 * ms)
+			rate.recordProbe(now, test.roundTrip+test.jitter*time.Duration(index%10)/10, sharedProbeDelay, nil)
+		}
+		if hasRecovered := rate.bytesPerSecond > minSiteRate; hasRecovered != test.expectsRecovery || hasRecovered && rate.bytesPerSecond < initialSiteRate {
+			t.Errorf("%s: the rate after a minute is %.0f bytes per second, and a recovery is expected: %v", name, rate.bytesPerSecond, test.expectsRecovery)
+		}
+	}
+}
