@@ -13,6 +13,8 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/writer"
 )
 
@@ -141,5 +143,35 @@ func TestShortBackfillPrecedesRebuildOfWholeShards(t *testing.T) {
 				f.Errorf("extent %#x starts with slot %d, expected the skipped slot 3", row.Id, planned.slot)
 			}
 		}
+	})
+}
+
+func TestOnlyAReadOfTheAcknowledgedPrefixReportsAnAbsentBlock(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored, node := f.writeSkippedExtent()
+		f.Network.Heal()
+		resume := f.pauseAt(PointBeforeRecord)
+		f.truncateShard(stored, 3, stored.CountAcknowledgedBlocks(3))
+		records := reader.New(reader.Config{Dependencies: extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}})
+		defer records.Close()
+		countPrefixAfterRead := func(locator *clusterpb.Locator) uint32 {
+			record, err := records.ReadRecord(f.Context(), format.RecordEntry{Locator: locator})
+			f.requireNoError(err)
+			record.Data.Release()
+			time.Sleep(15 * time.Second)
+			return f.getRow(stored).CountAcknowledgedBlocks(3)
+		}
+		last := stored.stripes[len(stored.stripes)-1]
+		if prefixCount := countPrefixAfterRead(last); prefixCount != last.StripeBlock {
+			f.Fatalf("the prefix after a read of the skipped unit has %d blocks, expected %d", prefixCount, last.StripeBlock)
+		}
+		file, err := node.Memory.Open(drive.ShardFilePath(stored.Id, 3), drivefs.ModeWrite)
+		f.requireNoError(err)
+		f.requireNoError(errors.Join(file.WriteAt([][]byte{make([]byte, drive.BlockSize)}, drive.BlockSize), file.Close()))
+		if prefixCount := countPrefixAfterRead(stored.stripes[0]); prefixCount != 0 {
+			f.Fatalf("the prefix after a read of a hole has %d blocks, expected 0", prefixCount)
+		}
+		resume()
+		f.requireValidShard(stored, 3)
 	})
 }
