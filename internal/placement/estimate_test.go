@@ -17,8 +17,8 @@ func TestRebuildTimeCountsSharedSourceReadsOnce(t *testing.T) {
 		}
 		return estimate.OutageRebuild.Seconds
 	}
-	// A group has 32 of the 80 drives in each of two sites, so 40% of the second drive's slots share the reads of the first's.
-	const expected = (1.6*54 + 2) / 78 / (55.0 / 79)
+	// A group has 64 of the 80 drives of two sites, so 80% of the second drive's slots share the reads of the first's.
+	const expected = (1.2*54 + 2.4) / 78 / (55.0 / 79)
 	if actual := computeSeconds(2) / computeSeconds(1); actual < expected-0.001 || actual > expected+0.001 {
 		t.Errorf("two drives take %.3f times as long as one, expected %.3f", actual, expected)
 	}

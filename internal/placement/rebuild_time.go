@@ -64,21 +64,22 @@ func estimateMaxLoad(itemCount, binCount float64) float64 {
 	return itemCount
 }
 
-// estimateInOutage describes lostCount drives of the two live sites. A group's lost slots in one site together cost
-// reads of k slots, spread over the survivors. Each slot takes one partial sum from the other site.
+// estimateInOutage describes lostCount drives of the two live sites. A group's lost slots together cost reads of k slots, spread
+// over the survivors. Each slot takes one partial sum from the other site, and half of the secondary ones are sent back to it.
 func (m rebuildModel) estimateInOutage(lostCount int) Rebuild {
 	if lostCount == 0 {
 		return Rebuild{}
 	}
 	const liveShare = (SiteCount - 1.0) / SiteCount
 	lost, liveDriveCount := float64(lostCount), m.driveCount*liveShare
-	memberProbability := float64(m.geometry.Width()/SiteCount) / liveDriveCount
+	memberProbability := float64(m.geometry.Width()) * liveShare / liveDriveCount
 	decodedCount := (1 - math.Pow(1-memberProbability, lost)) / memberProbability
-	transferredBytes := float64(m.DriveBytes) * (decodedCount*float64(m.geometry.DataShards()) + lost)
+	interSiteCount := lost + max(lost-decodedCount, 0)/2
+	transferredBytes := float64(m.DriveBytes) * (decodedCount*float64(m.geometry.DataShards()) + interSiteCount)
 	return m.computeRebuild(
 		max(m.largestSlotBytes, transferredBytes/max(1, liveDriveCount-lost)),
 		max(2*m.largestSlotBytes, transferredBytes/(m.machineCount*liveShare)),
-		float64(m.DriveBytes)*math.Ceil(lost/2),
+		float64(m.DriveBytes)*max(interSiteCount/2, 1),
 	)
 }
 

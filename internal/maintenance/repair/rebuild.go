@@ -260,7 +260,15 @@ func (r *rebuild) writePending(ctx context.Context) error {
 
 func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock, syncedEnd uint32, units rpc.Payload) error {
 	r.service.config.Hook.Reach(PointBeforeWrite)
-	if err := r.drives.ContinueRepair(ctx, r.class, shard, firstBlock, syncedEnd, units); err != nil {
+	var grant *rpc.Grant
+	var err error
+	if erasure.SlotSite(shard.Slot) != r.site {
+		grant, err = r.drives.AcquireLink(ctx, time.Now(), r.class, rpc.Send, shard, len(units.Bytes))
+	}
+	if err == nil {
+		err = r.drives.ContinueRepair(ctx, r.class, shard, firstBlock, syncedEnd, units)
+	}
+	if grant.Discard(); err != nil { // The latency includes the sync of the drive.
 		return err
 	}
 	r.service.metrics.writtenBytes.Add(float64(len(units.Bytes)))

@@ -98,8 +98,10 @@ func TestRebuildProceedsDuringSiteOutageAtZeroMargin(t *testing.T) {
 		f.replaceSlots(1, 0, 1, 3, 4, 6, 9, 2)
 		f.cutOffSite(2)
 		f.requireRestored(stored, erasure.SlotSetOf(2))
-		if written, interSite := f.sumBytes(); written != interSite {
-			f.Errorf("%d bytes written and %d between sites, expected equal counts", written, interSite)
+		// Each of the six shards takes one sum, and those outside the site of the first are sent back.
+		shardBytes := len(stored.shards[0])
+		if written, interSite := f.sumBytes(); written != 6*shardBytes || interSite != 8*shardBytes && interSite != 10*shardBytes {
+			f.Errorf("%d bytes written and %d between sites, expected 6 and either 8 or 10 shards of %d", written, interSite, shardBytes)
 		}
 	})
 }

@@ -84,11 +84,13 @@ func (r *rebuild) listSecondarySlots() (slots erasure.SlotSet) {
 func (r *rebuild) selectSecondaries(firstBlock uint32) {
 	remoteSources := r.sources.OutsideSite(erasure.SlotSite(r.slot))
 	r.updateSecondaries(func(secondary *secondaryShard) error {
-		switch {
+		switch secondarySite := erasure.SlotSite(secondary.destination.Slot); {
 		case secondary.decoded.getBufferEnd() != firstBlock:
 			return fmt.Errorf("the window starts at block %d, expected %d", firstBlock, secondary.decoded.getBufferEnd())
 		case !r.geometry.IsDecodable(r.sources.Without(secondary.destination.Slot)):
 			return fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, r.sources)
+		case secondarySite != r.site && r.drives.Scheduler().IsSiteCongested(secondarySite):
+			return errors.New("the link with its site is congested, and a rebuild there needs one transfer less")
 		case countSites(remoteSources) > 1: // With the primary shard as a local source, one transfer may suffice.
 			return errors.New("the sources need two inter-site transfers")
 		}

@@ -45,6 +45,24 @@ func TestShardsOfOneSiteShareSourceReads(t *testing.T) {
 	})
 }
 
+func TestShardsOfBothLiveSitesShareSourceReads(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
+		f.replaceSlots(1, 0, 4)
+		f.cutOffSite(2)
+		readCount := countShardReads(f.Nodes)
+		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+		const sourceCount, windowCount = 6, 3
+		if expected := int64(sourceCount * windowCount); readCount.Load() != expected {
+			f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
+		}
+		f.requireRestored(stored, erasure.SlotSet{})
+		if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != 3*len(stored.shards[0]) {
+			f.Errorf("%d bytes written and %d between sites, expected two and three shards of %d", written, interSite, len(stored.shards[0]))
+		}
+	})
+}
+
 func TestMoreMissingShardsThanOneRebuildTakes(t *testing.T) {
 	runWithCluster(t, 96, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 500_000, 4000)
@@ -69,16 +87,16 @@ func TestFaultOfSecondaryDestinationIsNotRecordedAsCompletion(t *testing.T) {
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			for _, slot := range []int{3, 9} { // One of the two is the secondary slot.
+			for _, slots := range [][2]int{{3, 9}, {9, 3}, {3, 10}, {10, 3}} { // One of the two is the secondary slot.
 				runWithCluster(t, 12, 1, func(f *fixture) {
 					stored := f.writeExtent(1, true, slices.Repeat([]int{1_200_000}, 12)...)
 					for _, node := range f.Nodes {
 						node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice})
 					}
-					f.replaceSlots(1, 3, 9)
+					f.replaceSlots(1, slots[:]...)
 					f.cutOffSite(2)
 					resume := f.pauseAt(PointAfterWrite)
-					injectFault(f, stored, slot)
+					injectFault(f, stored, slots[0])
 					resume()
 					f.requireRestored(stored, erasure.SlotSet{})
 				})

@@ -6,7 +6,7 @@
 // those two nodes reads the other and sends the result, which halves the bytes that the destination and its site receive.
 // If the triple lacks a shard, or the link from one site is congested, the destination obtains one partial sum from its own
 // site and one from another, in place of k shards. The same source reads then yield the extent's other missing shards in
-// that node's site. All progress is in shard files and extent rows.
+// that node's site or, in an outage, in both. All progress is in shard files and extent rows.
 //
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.

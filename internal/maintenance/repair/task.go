@@ -39,7 +39,7 @@ type task struct {
 	group             *clusterpb.Group
 	online            erasure.SlotSet
 	slot              int
-	secondarySlots    erasure.SlotSet // Other missing slots in the site of slot, which can share its source reads.
+	secondarySlots    erasure.SlotSet // Other missing slots, which can share its source reads.
 	firstBlock        uint32          // The destination has acknowledged the blocks before it to the writer.
 	destination       drive.Address
 	isCopy            bool // The destination is that of the group's move.
@@ -95,9 +95,20 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	t.priority, t.class = computeUrgency(row, t.online)
 	t.firstBlock = row.CountAcknowledgedBlocks(t.slot)
 	if needsPartialSums(t.slot) && t.firstBlock == 0 {
-		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
+		t.secondarySlots = selectSecondarySlots(erasure.SlotSetOf(slots...).Without(t.slot), t.slot, t.online)
 	}
 	return t
+}
+
+// selectSecondarySlots returns those of missing that are decoded together with slot. One in another site costs a second
+// transfer between sites. That is worthwhile in an outage, in which its own rebuild would read k shards too.
+func selectSecondarySlots(missing erasure.SlotSet, slot int, online erasure.SlotSet) erasure.SlotSet {
+	site := erasure.SlotSite(slot)
+	local := missing.InSite(site).Lowest(maxSecondarySlots)
+	if countSites(online) == erasure.SiteCount {
+		return local
+	}
+	return local.Union(missing.OutsideSite(site).Lowest(maxSecondarySlots - local.Count()))
 }
 
 func findRebuildableSlots(row *clusterpb.Extent, online erasure.SlotSet) erasure.SlotSet {

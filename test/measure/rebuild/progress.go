@@ -18,7 +18,7 @@ type progress struct {
 	deletedSlotCount         int
 	// pendingBytes are the shards in the slots of deleted drives that can be rebuilt while the third site is stopped.
 	pendingBytes uint64
-	// decodedBytes counts them once for each extent and site, because those share their source reads.
+	// decodedBytes counts them once for each extent, because those share their source reads.
 	decodedBytes uint64
 	// fencedExtentCount is the number of open extents in groups with a deleted drive.
 	fencedExtentCount uint64
@@ -87,12 +87,10 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 
 func (p *progress) addLostShards(class *clusterpb.ExtentClass, lost erasure.SlotSet, margin int) {
 	shardBytes := class.BlockCount * drive.BlockSize
-	for site := range erasure.SiteCount {
-		if slotCount := uint64(lost.InSite(site).Count()); slotCount > 0 {
-			p.pendingBytes += shardBytes * slotCount
-			p.pendingBytesByMargin[margin] += shardBytes * slotCount
-			p.decodedBytes += shardBytes
-		}
+	if slotCount := uint64(lost.Count()); slotCount > 0 {
+		p.pendingBytes += shardBytes * slotCount
+		p.pendingBytesByMargin[margin] += shardBytes * slotCount
+		p.decodedBytes += shardBytes
 	}
 }
 

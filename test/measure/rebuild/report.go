@@ -80,7 +80,7 @@ func logTraffic(growth map[string]float64) {
 }
 
 // logRoofline reports the rates at which the drives and the links would always be busy. Each MiB costs one synced write, and
-// two reads or, without a site, k reads that the shards of an extent in one site share. No destination exceeds its own drive's rate.
+// two reads or, without a site, k reads that the shards of an extent share. No destination exceeds its own drive's rate.
 func (s *scenario) logRoofline(initial progress) {
 	const windowBytes = 1 << 20
 	siteCount, readCount := erasure.SiteCount, 2.0
