@@ -25,6 +25,8 @@ type progress struct {
 	// pendingBytesByMargin divides pendingBytes by the margin of their extents.
 	pendingBytesByMargin map[int]uint64
 	largestSlotBytes     uint64
+	// tripleBytes holds, by drive ID, the bytes that rebuilds from triples read from it.
+	tripleBytes map[uint64]uint64
 	// estimatedSeconds is the cluster's own estimate of the remaining time.
 	estimatedSeconds float64
 }
@@ -50,7 +52,7 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			return s.measureProgress(ctx, isDeleted)
 		}
 	}
-	p := progress{hasData: map[uint32]bool{}, pendingBytesByMargin: map[int]uint64{}}
+	p := progress{hasData: map[uint32]bool{}, pendingBytesByMargin: map[int]uint64{}, tripleBytes: map[uint64]uint64{}}
 	p.estimatedSeconds = health.NewSnapshot(health.Evidence{Map: clusterMap, Status: status, Now: time.Now()}).DescribeStatus().Repair.ETASeconds
 	for _, summary := range status.Groups {
 		group := clusterMap.Groups[summary.GroupId]
@@ -58,6 +60,11 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 		p.deletedSlotCount += deleted.Count()
 		if !deleted.IsEmpty() {
 			p.largestSlotBytes = max(p.largestSlotBytes, cluster.CountSlotBlocks(summary)*drive.BlockSize)
+		}
+		for slot := range deleted.All() {
+			for source := range erasure.DefaultGeometry(len(group.DriveIds)).LocalSources(slot).All() {
+				p.tripleBytes[group.DriveIds[source]] += cluster.CountSlotBlocks(summary) * drive.BlockSize
+			}
 		}
 		for _, class := range summary.Classes {
 			if class.State == clusterpb.Extent_OPEN && !deleted.Union(class.MissingSlots()).IsEmpty() {

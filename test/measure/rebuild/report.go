@@ -95,6 +95,10 @@ func (s *scenario) logRoofline(initial progress) {
 		log.Printf("roofline: all drives allow %.1f MB/s, and the destination of the largest slot %.1f MB/s",
 			driveRate*(nodeCount*float64(s.DrivesPerNode)-float64(s.failedDriveCount))/(1+readCount)/1e6,
 			driveRate*float64(initial.pendingBytes)/float64(initial.largestSlotBytes)/1e6)
+		if s.timing == timingAllSites {
+			busiestBytes := slices.Max(append(slices.Collect(maps.Values(initial.tripleBytes)), 1))
+			log.Printf("roofline: the busiest source allows %.1f MB/s", driveRate*float64(initial.pendingBytes)/float64(busiestBytes)/1e6)
+		}
 	}
 	if bandwidth := float64(*s.NodeBandwidth); bandwidth > 0 {
 		log.Printf("roofline: the links allow %.1f MB/s", bandwidth*nodeCount/readCount/1e6)
