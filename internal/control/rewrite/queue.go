@@ -23,6 +23,8 @@ const (
 	// its quarantine ends, and a smaller one may fit into the reserve of a full drive, or between two faults.
 	OutputSizeFactor = 4
 	minOutputBytes   = 1 << 20
+	// maxNodeShare bounds the rate of a node, relative to its equal part of the highest rate of the cluster.
+	maxNodeShare = 1.5
 	// An expired lease is kept for retainedLeasePeriods, for its count of attempts.
 	retainedLeasePeriods = 30
 )
@@ -59,11 +61,14 @@ type lease struct {
 type Queue struct {
 	startTime time.Time
 
-	// selectionToken is full during a call of LeaseBatch, and guards the next three fields.
+	// selectionToken is full during a call of LeaseBatch, and guards the next five fields.
 	selectionToken chan struct{}
 	candidates     map[clusterpb.RepackReason][]*clusterpb.Extent // By batch reason.
 	listingTime    time.Time
 	shares         shares
+	// The earliest times of the next grant to any node, and to each.
+	nextGrantTime time.Time
+	nextNodeTimes map[uint32]time.Time
 
 	mutex  sync.Mutex
 	leases map[uint64]lease // By extent ID.
@@ -71,7 +76,9 @@ type Queue struct {
 
 // NewQueue returns a queue without leases.
 func NewQueue() *Queue {
-	return &Queue{startTime: time.Now(), selectionToken: make(chan struct{}, 1), shares: shares{}, leases: map[uint64]lease{}}
+	return &Queue{
+		startTime: time.Now(), selectionToken: make(chan struct{}, 1), shares: shares{}, nextNodeTimes: map[uint32]time.Time{}, leases: map[uint64]lease{},
+	}
 }
 
 // RenewLeases records that nodeID is rewriting extentIDs, whichever queue has granted them.
@@ -103,6 +110,9 @@ func (q *Queue) LeaseBatch(ctx context.Context, view View, nodeID uint32, exclud
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if now := time.Now(); now.Before(q.nextGrantTime) || now.Before(q.nextNodeTimes[nodeID]) {
+		return &controlpb.RewriteLease{}, nil
+	}
 	filter := newRowFilter(view)
 	if time.Since(q.listingTime) >= cluster.Duration(settings.CollectionIntervalMs)/2 {
 		q.deleteOldLeases(settings)
@@ -120,7 +130,8 @@ func (q *Queue) LeaseBatch(ctx context.Context, view View, nodeID uint32, exclud
 		if selected, granted := q.selectInputs(view, filter, nodeID, reason); granted != nil {
 			q.recordGrant(nodeID, granted, settings)
 			q.shares.chargeBatch(reason, selected.liveBytes)
-			granted.MinBytesPerSecond, granted.MapVersion = q.shares.computeNodeRate(view.Map), view.Map.Version
+			q.delayNextGrants(view.Map, nodeID, selected.liveBytes)
+			granted.MinBytesPerSecond, granted.MapVersion = q.shares.computeMinNodeRate(view.Map), view.Map.Version
 			return granted, nil
 		}
 	}
@@ -164,6 +175,17 @@ func (q *Queue) selectInputs(view View, filter *rowFilter, nodeID uint32, reason
 		}
 	}
 	return batch{}, nil
+}
+
+// delayNextGrants keeps the credit of one collection interval, after which idle nodes ask again.
+func (q *Queue) delayNextGrants(clusterMap *cluster.Map, nodeID uint32, byteCount uint64) {
+	delay := func(next time.Time, bytesPerSecond float64) time.Time {
+		credit := min(time.Since(next), cluster.Duration(clusterMap.Settings().CollectionIntervalMs))
+		return time.Now().Add(time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)) - credit)
+	}
+	clusterRate := q.shares.computeMaxClusterRate(clusterMap)
+	q.nextGrantTime = delay(q.nextGrantTime, clusterRate)
+	q.nextNodeTimes[nodeID] = delay(q.nextNodeTimes[nodeID], maxNodeShare*clusterRate/countWorkers(clusterMap))
 }
 
 func (q *Queue) recordGrant(nodeID uint32, granted *controlpb.RewriteLease, settings *clusterpb.Settings) {

@@ -173,6 +173,7 @@ func TestEveryReasonHasAShareBesideALargeBacklog(t *testing.T) {
 		batchCounts := map[clusterpb.RepackReason]int{}
 		for range 240 {
 			batchCounts[f.leaseBatch(1).Reason]++
+			f.queue.nextGrantTime, f.queue.nextNodeTimes[1] = time.Time{}, time.Time{}
 		}
 		// The weights are 1.09 for the erasure, 1.01 for compaction, and 0.14 for the others.
 		for reason, expected := range map[clusterpb.RepackReason]int{erase: 110, compact: 102, reencode: 14, pack: 14} {
@@ -205,6 +206,24 @@ func TestMinimumRateFollowsTheLargestBacklog(t *testing.T) {
 	})
 }
 
+func TestDeadlineRaisesTheRateOfTheCluster(t *testing.T) {
+	runWithQueue(t, width, 1, func(f *fixture) {
+		f.addExtents(1, erase, 100)
+		countGrants := func() (count int) {
+			for time.Sleep(time.Hour); len(f.leaseBatch(uint32(1+count%width)).Inputs) > 0; count++ {
+			}
+			return count
+		}
+		if count := countGrants(); count != 23 {
+			t.Errorf("%d batches are granted at once, expected the 23 of a minute at 400 MB/s", count)
+		}
+		f.view.Summaries[1].Classes[erase].RecordBytes = 200e12
+		if count := countGrants(); count != 74 {
+			t.Errorf("%d batches are granted at once, expected the 74 of a minute at 200 TB in 1.75 days", count)
+		}
+	})
+}
+
 // worker is one of the jobs of a node.
 type worker struct {
 	nodeID   uint32
@@ -221,14 +240,15 @@ func (h workerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (*workerHeap) Push(any)            { panic("the number of workers is constant") }
 func (*workerHeap) Pop() any            { panic("the number of workers is constant") }
 
-// Two hours of a day at 10,000 PUT/s are due at once, in groups of unequal size. Each node has two jobs, with 2 to 4 MB/s each.
+// One hour of a day at 10,000 PUT/s are due at once, in groups of unequal size. Each node has two jobs, with 2 to 4 MB/s each.
 func TestThousandNodesShareABacklogEvenly(t *testing.T) {
-	const nodeCount, groupCount, extentCount = 1002, 500, 11_000
+	const nodeCount, groupCount, extentCount = 1002, 500, 5500
 	runWithQueue(t, nodeCount, groupCount, func(f *fixture) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range extentCount {
 			f.addExtents(1+random.Uint32N(1+random.Uint32N(groupCount)), pack, 1)
 		}
+		f.view.Map.Cells = map[uint32]*clusterpb.Cell{1: {}, 2: {}, 3: {}, 4: {}}
 		settings, startTime := f.view.Map.Settings(), time.Now()
 		var workers workerHeap
 		for index := range uint32(2 * nodeCount) {
@@ -256,8 +276,8 @@ func TestThousandNodesShareABacklogEvenly(t *testing.T) {
 		}
 		share, duration := float64(slices.Max(batchCounts))*nodeCount/extentCount, time.Since(startTime)
 		t.Logf("the busiest node has %.2f times the mean share; the backlog took %v, and the queue read %d rows", share, duration, f.listedRowCount)
-		if share > 2 || duration > time.Hour {
-			t.Error("expected at most twice the mean share, and one hour")
+		if share > 2 || duration < time.Hour || duration > 75*time.Minute {
+			t.Error("expected at most twice the mean share, and one hour at the rate of four cells")
 		}
 	})
 }

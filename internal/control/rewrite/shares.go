@@ -14,6 +14,9 @@ const (
 	deadlineSlack = 2
 	// maxNodeRate bounds what rewrites take from clients on a saturated link. It moves 4 PB on 1,000 nodes in 11 days.
 	maxNodeRate = 4 << 20
+	// Every rewritten object costs a write to the index. Unless the deadlines need more, the cluster therefore
+	// rewrites at most maxRatePerCell for each index cell: 2,500 photos per second, an eighth of its capacity.
+	maxRatePerCell = 400e6
 	// The weight of a reason is its part of the needed rate, plus a base. Compaction frees the space that the others may lack.
 	baseWeight, compactionBaseWeight = 0.125, 1
 )
@@ -63,15 +66,25 @@ func (s shares) sumNeededRates() (total float64) {
 	return total
 }
 
-// computeNodeRate returns the object bytes per second at which each live storage node meets the deadlines.
-func (s shares) computeNodeRate(clusterMap *cluster.Map) uint64 {
+// countWorkers returns the number of live storage nodes, and at least one.
+func countWorkers(clusterMap *cluster.Map) float64 {
 	nodeCount := 0
 	for _, node := range clusterMap.Nodes {
 		if node.GetRoles().GetStorage() && !node.Down && node.State != clusterpb.Node_REMOVED {
 			nodeCount++
 		}
 	}
-	return uint64(min(s.sumNeededRates()/float64(max(nodeCount, 1)), maxNodeRate))
+	return float64(max(nodeCount, 1))
+}
+
+// computeMinNodeRate returns the object bytes per second at which each worker meets the deadlines.
+func (s shares) computeMinNodeRate(clusterMap *cluster.Map) uint64 {
+	return uint64(min(s.sumNeededRates()/countWorkers(clusterMap), maxNodeRate))
+}
+
+// computeMaxClusterRate returns the object bytes per second at which batches are granted at most.
+func (s shares) computeMaxClusterRate(clusterMap *cluster.Map) float64 {
+	return max(s.sumNeededRates(), maxRatePerCell*float64(max(len(clusterMap.Cells), 1)))
 }
 
 func (s shares) listReasonsByTurn() []clusterpb.RepackReason {
