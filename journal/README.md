@@ -397,6 +397,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Client latency during repacking](repacking-latency.md)
 - [Repacking](repacking.md)
 - [The queue of rewrites](rewrite-queue.md)
+- [Listings of shard files](shard-file-listings.md)
+- [Rebuilds in an outage, and the limits of repair](rebuild-limits.md)
 - [Overdue background work](overdue-work.md)
 - [Rebuilding from the triple, and one order for background work](rebuild-order.md)
 - [Relayed triples, scheduled sums and short backfills](relayed-triples.md)

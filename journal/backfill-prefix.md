@@ -37,6 +37,15 @@ Both figures are from virtual time, with the rate of a site at its minimum. Star
 Margin 1 keeps the low minimum, because in 6+6 that is every extent of a drive that fails during an outage. A shorter memory of the base round trip was not tried: it would also take the clients' standing queue for
 the round trip.
 
-## Open
+## A GET of a skipped unit
 
-A GET of a skipped unit reports its slot as damaged if the unit is still absent after 2 s. The report names no block, so that backfill verifies the whole file.
+Such a GET reported its slot as damaged if the unit was still absent after 2 s. The report names no block, so it removed the prefix, and the backfill verified the whole file:
+in the test, 984 blocks that it did not need.
+
+| Option | Outcome |
+| --- | --- |
+| A block number in the report | Not built. It changes a command of control, and a report that arrives after the backfill would still mark the slot. |
+| **The reader reads the row before it reports** | Chosen. It omits the report if the block lies beyond the prefix, and checks the block again after the row, in case the backfill has just ended. |
+
+An open extent does not show which slots were skipped, so the reader waits up to 7 s for its seal. Real damage to an open extent is reported that much later, unless the writer's next append finds it.
+Without an answer of control, the reader reports as before.

@@ -40,8 +40,15 @@ Single runs on four busy cores. With TCP through drop-tail queues of 100 Mbit/s,
 outage (504 ms), while background work received 16 MB/s. Beside 5 PUT/s on unlimited links, each live machine read 54 MB/s for a site's rebuild, against 2.5.
 Neither was repeated with the windows alone.
 
+## A longer round trip
+
+The base round trip is the lowest of up to 10 minutes. After a change of the route from 20 to 70 ms, every probe looked late, and the rate stayed at its minimum for that long.
+A shorter memory would also take a standing queue for the round trip. A node now raises its base after 20 s at the minimum rate, if the probes' mean is within 5 ms of their lowest and the
+increase is at most 100 ms. In a model of the probes, the rate is back within a minute, and stays minimal behind a queue that varies by 40 ms or is 280 ms long.
+A full queue of constant length below 100 ms is taken for a route, as it was after 10 minutes. Starved processors still hold the rate down while they last, which is intended. No real change of a route was measured.
+
 ## The deadline
 
 A maintainer divides the largest backlog of a slot by `rebuild_deadline`, or by a sixteenth of it for a stripe that is close to unreadable. The destination adds the rates of its slots.
-The remaining bytes would give a rate that falls with them and never ends. A restart of the maintainer begins the period again. Other background work has only a minimum of 128 KiB/s,
+The remaining bytes would give a rate that falls with them and never ends. A restart of the maintainer begins the period again. [Rewrites](rewrite-queue.md) have deadlines of their own. Other background work has only a minimum of 128 KiB/s,
 and no deadline: health reports it when it is overdue.
