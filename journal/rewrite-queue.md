@@ -1,1 +1,61 @@
 # The queue of rewrites
+
+**Decision.** The control leader leases batches of due extents to any idle storage node. The reasons share the bytes by the rates that their deadlines need.
+A node runs two batches, and reads the next stripe while it writes one. This replaces the maintainer's loop of [repacking.md](repacking.md).
+
+## Problem
+
+Only the maintainer of a group rewrote its extents, one output at a time. Of 1,002 nodes, about 390 maintain a wide group, and the busiest has 8 times the mean share.
+At the 2.55 MB/s that release 0.4.0 reached on 1 Gbit/s, an erasure cycle of 4 PB took 151 days, where 24.5 are allowed. Erasure also had strict priority, so such a node never packed.
+
+## Who rewrites
+
+| Option | Result |
+| --- | --- |
+| Choose maintainers by load | Not built. 501 groups cannot occupy 1,002 nodes. |
+| Assign each extent by a hash | Not built. Every node would list the backlog of every group, a slow node would keep its share, and small extents would rarely fill an output. |
+| Leases in the extent table | Not built. The compare-and-swap of the locators already makes two workers safe, so a lease needs no durability. |
+| **Leases in the leader's memory** | Chosen. A new leader learns them from two renewal intervals before it grants any. |
+
+A lease is never released. An extent that is still due when its lease expires has failed, whether by an error or a crash, and its next output is a quarter of the size, on another node.
+The former limit for each node would have needed a failure on each. One limit for the cluster would collapse at every restart, which fails a seventh of the outputs at once.
+
+At cluster version 5, each node runs the same queue over the groups that it maintains.
+
+## How fast
+
+| Rate | Rule |
+| --- | --- |
+| Needed by a reason | Its largest recent backlog in half of its deadline: 7 days for packing and compaction, `rebuild_deadline` for re-encoding, and 3.5 days for erasure by default |
+| Share of a reason | Its part of the needed rates, plus 1/8, or plus 1 for compaction, which frees space |
+| Lowest, on a saturated link | The needed rates divided among the nodes, up to 4 MiB/s |
+| Highest of the cluster | The needed rates, or 400 MB/s for each index cell if that is more |
+| Highest of a node | 1.5 times its equal part of that |
+
+The first version had no highest rate. 1,000 nodes at 8 MB/s would have relocated 50,000 photos per second, six hours into the peak, on an index that also serves 40,000 PUT/s.
+`TestThousandNodesShareABacklogEvenly` runs the queue for 1,002 modelled nodes:
+
+| Version | The busiest node's share, times the mean |
+| --- | --- |
+| No highest rate | 1.18 |
+| That of the cluster | 2.10, because the phase of a node's polls decided |
+| And that of each node | 1.46, on half of the backlog |
+
+A minimum rate is useless if an output then exceeds its timeout of 30 minutes. An output now ends after 10 minutes of copying, and the next one continues.
+
+## Real processes
+
+`test/measure repack -rates -drives-per-node 12 -repack-width 144 -node-bandwidth 125MB -size 160KB -rate 25 -duration 30s -extent-size 64MiB` runs 12 nodes at hard-disk speed under 12 PUT/s,
+here on four busy cores. Compaction reads and writes 84+60, as erasure does. Cells are the MB/s of the mean node, and the busiest node's share.
+
+| | Packing | Compaction |
+| --- | --- | --- |
+| Maintainers | 4.5; 2.2 | 2.8; 3.6 |
+| The queue | 7.6; 1.2 | 8.6; 1.5 |
+
+## Limits
+
+- The highest rate counts bytes. Objects of 10 KB cost the index 16 times as much, up to 1,000 relocations per second for each batch.
+- Drives have no minimum rate beyond the tenth of their time that repacking always gets.
+- Maintainers still measure the extents of their own groups, and choose the reasons.
+- No run had more than 12 nodes, or outputs of the full size.

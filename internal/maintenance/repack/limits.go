@@ -15,7 +15,7 @@ type Limits struct {
 // memoryPerBatch is the memory limit that affords one batch with stripes of the full size.
 const memoryPerBatch = 512 << 20
 
-// maxBatchCount batches fill a link of 1 Gbit/s (journal/rewrite-queue.md).
+// maxBatchCount batches were measured on links of 1 Gbit/s (journal/rewrite-queue.md).
 const maxBatchCount = 2
 
 // ComputeLimits gives the stripes of all batches a quarter of memoryLimit, and a plan a sixteenth. A batch takes about four times
