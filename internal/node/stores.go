@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -29,6 +30,10 @@ func (n *Node) measureIndexSpace() (total *controlpb.IndexSpace) {
 				LowDurationMs: max(total.GetLowDurationMs(), space.LowDuration.Milliseconds()),
 			}
 		}
+	}
+	if server := n.IndexServer(); server != nil {
+		total = cmp.Or(total, &controlpb.IndexSpace{})
+		total.IndexReplicaCount = uint32(server.Host().CountReplicas())
 	}
 	return total
 }

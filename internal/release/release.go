@@ -144,6 +144,12 @@ const Feeds = Release050
 // NodeWitnesses adds the methods witness.Register and witness.Resumption, and the witnesses that a store's state names.
 const NodeWitnesses = Release050
 
+// VoterReverts adds the record of the absent cell members whose replacements can still be reverted.
+const VoterReverts = Release050
+
+// DelegatedSnapshots adds the method by which a leader lets a follower send a snapshot.
+const DelegatedSnapshots = Release050
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

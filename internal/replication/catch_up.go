@@ -66,6 +66,12 @@ func (p *catchUpPacer) recordLackOfQuorum() {
 	p.lacksQuorumTime = time.Now()
 }
 
+func (p *catchUpPacer) isLimited() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isLimitedLocked()
+}
+
 func (p *catchUpPacer) isLimitedLocked() bool {
 	return time.Since(p.requestTime) < catchUpStatePeriod && time.Since(p.lacksQuorumTime) >= catchUpStatePeriod
 }
@@ -86,11 +92,11 @@ func (p *catchUpPacer) admitLogRead(byteCount int) bool {
 	return true
 }
 
-// waitForSnapshotChunk returns when a chunk of byteCount bytes may be sent, or ctx ends.
-func (p *catchUpPacer) waitForSnapshotChunk(ctx context.Context, byteCount int) {
+// waitForSnapshotChunk returns when a chunk of byteCount bytes may be sent, or ctx ends. isPaced limits a store without requests too.
+func (p *catchUpPacer) waitForSnapshotChunk(ctx context.Context, byteCount int, isPaced bool) {
 	var delay time.Duration
 	p.mutex.Lock()
-	if p.isLimitedLocked() {
+	if isPaced || p.isLimitedLocked() {
 		delay = time.Until(p.snapshotPaidTime)
 		p.snapshotPaidTime = advancePaidTime(p.snapshotPaidTime, byteCount, limitedSnapshotRate)
 	}

@@ -70,6 +70,8 @@ type Config struct {
 	// AllowsFollowerCommits enables Host.ExpectCommands, and makes a leader's reads wait for the entries that followers
 	// can commit before it. It must be equal on all hosts.
 	AllowsFollowerCommits bool
+	// DelegatesSnapshots, if set, reports whether a leader may let a follower in the recipient's site send a snapshot.
+	DelegatesSnapshots func() bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -16,3 +16,9 @@ func (h *Host) ProveStore() { h.witness.evidence.isProved.Store(true) }
 
 // IsWaitingForWitnesses reports whether a sync has been waiting for witnesses for some seconds.
 func (h *Host) IsWaitingForWitnesses() bool { return len(h.nodeWitnesses.ListBlockingNodes()) > 0 }
+
+// IsReceivingSnapshot reports whether the store has accepted a snapshot that it has not installed yet.
+func (h *Host) IsReceivingSnapshot() bool {
+	isReceiving, _ := callOnLoop(h, func() (bool, error) { return len(h.receiver.snapshotSessions) > 0, nil })
+	return isReceiving
+}

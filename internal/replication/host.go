@@ -26,18 +26,20 @@ const (
 )
 
 type methods struct {
-	envelope      rpc.Method[*pb.Envelope, *rpc.Empty]
-	bootstrap     rpc.Method[*pb.BootstrapRequest, *pb.BootstrapResponse]
-	snapshotOffer rpc.Method[*pb.SnapshotOffer, *pb.SnapshotOfferResponse]
-	snapshotChunk rpc.Method[*pb.SnapshotChunk, *rpc.Empty]
+	envelope           rpc.Method[*pb.Envelope, *rpc.Empty]
+	bootstrap          rpc.Method[*pb.BootstrapRequest, *pb.BootstrapResponse]
+	snapshotOffer      rpc.Method[*pb.SnapshotOffer, *pb.SnapshotOfferResponse]
+	snapshotChunk      rpc.Method[*pb.SnapshotChunk, *rpc.Empty]
+	snapshotDelegation rpc.Method[*pb.SnapshotDelegation, *pb.LogPosition]
 }
 
 func newMethods(name string, first uint16, callers rpc.Callers) methods {
 	return methods{
-		envelope:      rpc.NewMethod[pb.Envelope, rpc.Empty](first, name+".Raft", callers),
-		bootstrap:     rpc.NewMethod[pb.BootstrapRequest, pb.BootstrapResponse](first+1, name+".Bootstrap", callers),
-		snapshotOffer: rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](first+2, name+".SnapshotOffer", callers),
-		snapshotChunk: rpc.NewMethod[pb.SnapshotChunk, rpc.Empty](first+3, name+".SnapshotChunk", callers),
+		envelope:           rpc.NewMethod[pb.Envelope, rpc.Empty](first, name+".Raft", callers),
+		bootstrap:          rpc.NewMethod[pb.BootstrapRequest, pb.BootstrapResponse](first+1, name+".Bootstrap", callers),
+		snapshotOffer:      rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](first+2, name+".SnapshotOffer", callers),
+		snapshotChunk:      rpc.NewMethod[pb.SnapshotChunk, rpc.Empty](first+3, name+".SnapshotChunk", callers),
+		snapshotDelegation: rpc.NewMethod[pb.SnapshotDelegation, pb.LogPosition](first+10, name+".SnapshotDelegation", callers),
 	}
 }
 
@@ -61,6 +63,7 @@ type Host struct {
 	replicaTable           replicaTable
 	livenessPayload        atomic.Pointer[[]byte]
 	hasContradictedReplica atomic.Bool
+	memberReplicaCount     atomic.Int64
 	isSlow                 atomic.Bool
 	outcomes               outcomeTable
 
@@ -148,7 +151,7 @@ func (h *Host) connectComponents() {
 	h.router = messageRouter{host: h}
 	h.peerTable = peerTable{host: h, peers: map[uint32]*peer{}}
 	h.receiver = snapshotReceiver{host: h, snapshotSessions: map[uint64]*snapshotSession{}}
-	h.snapshots = snapshotSender{host: h}
+	h.snapshots = snapshotSender{host: h, delegations: map[*snapshotDelegation]struct{}{}}
 	h.witness = witness{host: h}
 	h.pins = pinManager{host: h}
 	h.nodeWitnesses = nodeWitnesses{host: h}
@@ -165,6 +168,7 @@ func (h *Host) registerHandlers() {
 	h.methods.bootstrap.Handle(transport, h.groups.handleBootstrapRequest)
 	h.methods.snapshotOffer.Handle(transport, h.receiver.handleSnapshotOffer)
 	h.methods.snapshotChunk.HandleInline(transport, h.receiver.handleSnapshotChunk)
+	h.methods.snapshotDelegation.Handle(transport, h.snapshots.handleDelegation)
 }
 
 // shutDown runs after the event loop, whether the host was closed or the store has failed.
@@ -178,6 +182,7 @@ func (h *Host) shutDown() {
 	h.methods.bootstrap.Unregister(transport)
 	h.methods.snapshotOffer.Unregister(transport)
 	h.methods.snapshotChunk.Unregister(transport)
+	h.methods.snapshotDelegation.Unregister(transport)
 
 	failRequests(h.inbox.close(), ErrClosed)
 	for _, r := range h.replicaTable.ordered {

@@ -249,11 +249,14 @@ func (l *eventLoop) handleTick() {
 // their peers' liveness, compares the voters with the desired ones and updates the gauges.
 func (l *eventLoop) sweepReplicas() {
 	h := l.host
-	var leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
+	var memberCount, leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
 	for _, r := range h.replicaTable.ordered {
 		if h.tickCount%liveness.SubscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
 			r.comparer.requestMajorityDigest(h.tickCount / liveness.SubscriptionRenewalTicks)
+		}
+		if r.may(canRespond) {
+			memberCount++
 		}
 		if r.leader != nil {
 			leaderCount++
@@ -268,6 +271,7 @@ func (l *eventLoop) sweepReplicas() {
 			unverifiedCount++
 		}
 	}
+	h.memberReplicaCount.Store(int64(memberCount))
 	h.metrics.replicas.Set(float64(len(h.replicaTable.ordered)))
 	h.metrics.leaders.Set(float64(leaderCount))
 	h.metrics.awakeReplicas.Set(float64(len(l.awakeReplicas)))

@@ -141,6 +141,7 @@ func (t *peerTable) markPeerDead(p *peer) {
 	h := t.host
 	p.MarkDead()
 	h.receiver.abandonSnapshots(p.nodeID)
+	h.snapshots.abandonDelegations(p.nodeID)
 	for _, r := range h.replicaTable.ordered {
 		r.handlePeerLoss(p.nodeID)
 	}

@@ -27,6 +27,8 @@ const (
 type snapshotJob struct {
 	replica   *replica
 	recipient *pb.Replica
+	// isDirect is set after a delegate has failed.
+	isDirect bool
 }
 
 func computeChunkChecksum(payload []byte) uint32 {
@@ -65,7 +67,7 @@ func (s *snapshotScheduler) scheduleSnapshot(recipient *pb.Replica) {
 		s.snapshotRetryTicks = map[uint64]uint64{}
 	}
 	s.snapshotRetryTicks[recipient.ReplicaId] = snapshotPendingTick
-	h.snapshots.snapshotQueue = append(h.snapshots.snapshotQueue, snapshotJob{r, recipient})
+	h.snapshots.snapshotQueue = append(h.snapshots.snapshotQueue, snapshotJob{replica: r, recipient: recipient})
 	h.snapshots.startQueuedSnapshots()
 }
 
@@ -74,31 +76,44 @@ type snapshotSender struct {
 	host                 *Host
 	snapshotQueue        []snapshotJob
 	sendingSnapshotCount int
+	delegations          map[*snapshotDelegation]struct{}
 }
 
 func (s *snapshotSender) startQueuedSnapshots() {
 	h := s.host
 	for len(s.snapshotQueue) > 0 && s.sendingSnapshotCount < maxSendingSnapshots {
-		r, recipient := s.snapshotQueue[0].replica, s.snapshotQueue[0].recipient
+		job := s.snapshotQueue[0]
+		r, recipient := job.replica, job.recipient
 		s.snapshotQueue = s.snapshotQueue[1:]
 		if !r.may(canServe) || !h.peerTable.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
 			delete(r.snapshots.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}
-		// A failed read of the history panics, which must not leave the view open.
-		history, err := r.log.PrependTermArchive(r.log.ExtendTermHistory(r.hardState.Commit))
-		failStoreOnError(err)
-		view, err := h.store.OpenView(r.descriptor)
-		failStoreOnError(err)
-		observerParts := h.config.Observer.ExportState(r.groupID)
 		s.sendingSnapshotCount++
 		r.snapshots.runningSnapshotCount++
-		h.goroutines.Go(func() {
-			defer view.Close()
-			index, err := s.sendSnapshot(view, observerParts, history, recipient)
+		if delegate := r.snapshots.chooseDelegate(recipient); delegate != nil && !job.isDirect {
+			s.delegateSnapshot(r, recipient, delegate)
+			continue
+		}
+		s.startTransfer(r, recipient, false, func(index uint64, err error) {
 			h.inbox.postTask(func() { r.snapshots.finishSnapshot(recipient, index, err) })
 		})
 	}
+}
+
+// startTransfer sends the applied state of r on another goroutine, which passes the result of sendSnapshot to finish.
+func (s *snapshotSender) startTransfer(r *replica, recipient *pb.Replica, isPaced bool, finish func(index uint64, err error)) {
+	h := s.host
+	// A failed read of the history panics, which must not leave the view open.
+	history, err := r.log.PrependTermArchive(r.log.ExtendTermHistory(r.hardState.Commit))
+	failStoreOnError(err)
+	view, err := h.store.OpenView(r.descriptor)
+	failStoreOnError(err)
+	observerParts := h.config.Observer.ExportState(r.groupID)
+	h.goroutines.Go(func() {
+		defer view.Close()
+		finish(s.sendSnapshot(view, observerParts, history, recipient, isPaced))
+	})
 }
 
 func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, err error) {
@@ -119,7 +134,7 @@ func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, 
 }
 
 // sendSnapshot streams observerParts and view, one chunk at a time, and returns its applied index.
-func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
+func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica, isPaced bool) (uint64, error) {
 	h := s.host
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
@@ -132,13 +147,16 @@ func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte]
 	ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
 	response, err := h.methods.snapshotOffer.Call(ctx, h.config.Transport, recipient.NodeId, rpc.LaneRepair, offer)
 	cancel()
+	if errors.Is(err, rpc.ErrRemote) {
+		return 0, fmt.Errorf("%w: %w", errSnapshotRefused, err)
+	}
 	if err != nil || response.IsUpToDate {
 		return offer.Applied.Index, err
 	}
 
 	chunk, payload := &pb.SnapshotChunk{SessionId: offer.SessionId}, []byte(nil)
 	sendChunk := func() error {
-		h.loop.catchUp.waitForSnapshotChunk(h.ctx, len(payload))
+		h.loop.catchUp.waitForSnapshotChunk(h.ctx, len(payload), isPaced)
 		ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
 		defer cancel()
 		chunk.PayloadCrc32C = computeChunkChecksum(payload)

@@ -106,7 +106,8 @@ func TestFailedSnapshotDoesNotStallFollower(t *testing.T) {
 
 // A failed store is reopened only after its host has closed, which waits for all views.
 func TestStoreThatFailsAtTheStartOfASnapshotCloses(t *testing.T) {
-	runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+	disableDelegation := func(_ uint32, config *replication.Config) { config.DelegatesSnapshots = nil }
+	runCluster(t, clusterOptions{maxLogBytes: 1000, configure: disableDelegation}, func(t *testing.T, c *testCluster) {
 		c.Crash(5)
 		c.putMany("key", 8, 1000)
 		leader := c.Host(1)

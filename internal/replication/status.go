@@ -48,6 +48,9 @@ func (h *Host) Lookup(key []byte) (status ReplicaStatus, found bool) {
 // ListReplicas returns the state of all local replicas in key order.
 func (h *Host) ListReplicas() []ReplicaStatus { return h.ListReplicasFrom(nil, math.MaxInt) }
 
+// CountReplicas returns the number of local replicas that take part in their groups, as of the last second.
+func (h *Host) CountReplicas() int { return int(h.memberReplicaCount.Load()) }
+
 // ListReplicasFrom is ListReplicas for the first maxCount replicas that start at or after key.
 func (h *Host) ListReplicasFrom(key []byte, maxCount int) []ReplicaStatus {
 	h.replicaTable.mutex.RLock()

@@ -1243,12 +1243,13 @@ func (x *FindLeaderResponse) GetClusterId() uint64 {
 
 // IndexSpace describes the drive of a node's index directory.
 type IndexSpace struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AvailableBytes uint64                 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // Beyond the reserve.
-	StoreBytes     uint64                 `protobuf:"varint,2,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`             // Of the node's open stores.
-	LowDurationMs  int64                  `protobuf:"varint,3,opt,name=low_duration_ms,json=lowDurationMs,proto3" json:"low_duration_ms,omitempty"`  // The time for which less than the reserve has been free.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AvailableBytes    uint64                 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`              // Beyond the reserve.
+	StoreBytes        uint64                 `protobuf:"varint,2,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`                          // Of the node's open stores.
+	LowDurationMs     int64                  `protobuf:"varint,3,opt,name=low_duration_ms,json=lowDurationMs,proto3" json:"low_duration_ms,omitempty"`               // The time for which less than the reserve has been free.
+	IndexReplicaCount uint32                 `protobuf:"varint,110,opt,name=index_replica_count,json=indexReplicaCount,proto3" json:"index_replica_count,omitempty"` // Of the index store, learners included. Release 0.4.0 sends 0.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IndexSpace) Reset() {
@@ -1298,6 +1299,13 @@ func (x *IndexSpace) GetStoreBytes() uint64 {
 func (x *IndexSpace) GetLowDurationMs() int64 {
 	if x != nil {
 		return x.LowDurationMs
+	}
+	return 0
+}
+
+func (x *IndexSpace) GetIndexReplicaCount() uint32 {
+	if x != nil {
+		return x.IndexReplicaCount
 	}
 	return 0
 }
@@ -2636,13 +2644,14 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"~\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xae\x01\n" +
 	"\n" +
 	"IndexSpace\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
-	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\"\xc4\n" +
+	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\x12.\n" +
+	"\x13index_replica_count\x18n \x01(\rR\x11indexReplicaCount\"\xc4\n" +
 	"\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +

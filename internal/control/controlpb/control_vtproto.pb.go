@@ -423,6 +423,7 @@ func (m *IndexSpace) CloneVT() *IndexSpace {
 	r.AvailableBytes = m.AvailableBytes
 	r.StoreBytes = m.StoreBytes
 	r.LowDurationMs = m.LowDurationMs
+	r.IndexReplicaCount = m.IndexReplicaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1535,6 +1536,9 @@ func (this *IndexSpace) EqualVT(that *IndexSpace) bool {
 		return false
 	}
 	if this.LowDurationMs != that.LowDurationMs {
+		return false
+	}
+	if this.IndexReplicaCount != that.IndexReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3248,6 +3252,13 @@ func (m *IndexSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexReplicaCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LowDurationMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowDurationMs))
 		i--
@@ -4919,6 +4930,9 @@ func (m *IndexSpace) SizeVT() (n int) {
 	}
 	if m.LowDurationMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowDurationMs))
+	}
+	if m.IndexReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7761,6 +7775,25 @@ func (m *IndexSpace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LowDurationMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexReplicaCount", wireType)
+			}
+			m.IndexReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

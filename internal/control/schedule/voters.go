@@ -42,7 +42,7 @@ func PlanControlVoters(o *Observation) []uint32 {
 	return voters
 }
 
-// PlanCells replaces lost and draining members of index cells, and forms new cells from surplus spares.
+// PlanCells replaces lost and draining members of index cells, takes back those that return early, and forms new cells from surplus spares.
 func PlanCells(o *Observation) []*clusterpb.Cell {
 	hasStore := func(node *clusterpb.Node) bool {
 		return node.Roles.GetIndex() && o.Nodes[node.Id].Heartbeat.GetIndexFailure() == ""
@@ -53,13 +53,17 @@ func PlanCells(o *Observation) []*clusterpb.Cell {
 		assigned = append(assigned, cell.NodeIds...)
 	}
 	spares := o.listSpares(hasStore, assigned)
-	var changed []*clusterpb.Cell
-	for _, cell := range cells {
-		next := cell.CloneVT()
-		if next.NodeIds, spares = o.replaceVoters(cell.NodeIds, spares, hasStore); !next.EqualVT(cell) {
-			changed = append(changed, next)
-		}
+	changed := make([]*clusterpb.Cell, len(cells))
+	for index, cell := range cells { // No other cell may take a former member first.
+		changed[index] = cell.CloneVT()
+		spares = o.revertReplacements(changed[index], spares)
 	}
+	for _, next := range changed {
+		previousNodeIDs := next.NodeIds
+		next.NodeIds, spares = o.replaceVoters(previousNodeIDs, spares, hasStore)
+		o.recordReplacements(next, previousNodeIDs)
+	}
+	changed = slices.DeleteFunc(changed, func(next *clusterpb.Cell) bool { return next.EqualVT(o.Map.Cells[next.Id]) })
 	for index, members := range placement.FormCells(spares, len(cells)) {
 		changed = append(changed, &clusterpb.Cell{Id: uint32(len(cells) + index + 1), NodeIds: placement.CollectIDs(members)})
 	}

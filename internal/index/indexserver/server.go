@@ -32,6 +32,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -134,8 +135,9 @@ func Open(config Config) (*Server, error) {
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
-		ListWitnessNodes: config.ListWitnessNodes,
-		MaxProposalWait:  maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
+		ListWitnessNodes:   config.ListWitnessNodes,
+		DelegatesSnapshots: func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
+		MaxProposalWait:    maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)

@@ -863,6 +863,85 @@ func (x *SnapshotOffer) GetTermHistory() *TermHistory {
 	return nil
 }
 
+// SnapshotDelegation asks a follower to send a snapshot. It needs release.DelegatedSnapshots.
+type SnapshotDelegation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Sender      *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	GroupId     uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ToReplicaId uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	// The leader's log continues a snapshot at this index or a later one.
+	MinIndex uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The leader has requests, so the transfer is paced even if the follower has none.
+	IsPaced       bool `protobuf:"varint,5,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotDelegation) Reset() {
+	*x = SnapshotDelegation{}
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDelegation) ProtoMessage() {}
+
+func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDelegation.ProtoReflect.Descriptor instead.
+func (*SnapshotDelegation) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SnapshotDelegation) GetSender() *Sender {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *SnapshotDelegation) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetToReplicaId() uint64 {
+	if x != nil {
+		return x.ToReplicaId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
+}
+
 type SnapshotOfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The recipient has already applied the offered position, and needs no chunks.
@@ -873,7 +952,7 @@ type SnapshotOfferResponse struct {
 
 func (x *SnapshotOfferResponse) Reset() {
 	*x = SnapshotOfferResponse{}
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +964,7 @@ func (x *SnapshotOfferResponse) String() string {
 func (*SnapshotOfferResponse) ProtoMessage() {}
 
 func (x *SnapshotOfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +977,7 @@ func (x *SnapshotOfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotOfferResponse) GetIsUpToDate() bool {
@@ -922,7 +1001,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1013,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1026,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetSessionId() uint64 {
@@ -1042,7 +1121,13 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12K\n" +
 	"\x10group_descriptor\x18\x04 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x12;\n" +
 	"\aapplied\x18\x05 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12D\n" +
-	"\fterm_history\x18\x06 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\":\n" +
+	"\fterm_history\x18\x06 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\"\xc1\x01\n" +
+	"\x12SnapshotDelegation\x124\n" +
+	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\"\n" +
+	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12\x1b\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x19\n" +
+	"\bis_paced\x18\x05 \x01(\bR\aisPaced\":\n" +
 	"\x15SnapshotOfferResponse\x12!\n" +
 	"\ris_up_to_date\x18\x01 \x01(\bR\n" +
 	"isUpToDate\"\x8a\x01\n" +
@@ -1098,7 +1183,7 @@ func file_internal_replication_replicationpb_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_replicationpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_replication_replicationpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_replication_replicationpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(MessageKind)(0),              // 0: tristore.replication.MessageKind
 	(ProofLevel)(0),               // 1: tristore.replication.ProofLevel
@@ -1109,36 +1194,38 @@ var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),      // 6: tristore.replication.BootstrapRequest
 	(*BootstrapResponse)(nil),     // 7: tristore.replication.BootstrapResponse
 	(*SnapshotOffer)(nil),         // 8: tristore.replication.SnapshotOffer
-	(*SnapshotOfferResponse)(nil), // 9: tristore.replication.SnapshotOfferResponse
-	(*SnapshotChunk)(nil),         // 10: tristore.replication.SnapshotChunk
-	(*Evidence)(nil),              // 11: tristore.replication.Evidence
-	(*Entry)(nil),                 // 12: tristore.replication.Entry
-	(*Descriptor)(nil),            // 13: tristore.replication.Descriptor
-	(*LogPosition)(nil),           // 14: tristore.replication.LogPosition
-	(*TermHistory)(nil),           // 15: tristore.replication.TermHistory
+	(*SnapshotDelegation)(nil),    // 9: tristore.replication.SnapshotDelegation
+	(*SnapshotOfferResponse)(nil), // 10: tristore.replication.SnapshotOfferResponse
+	(*SnapshotChunk)(nil),         // 11: tristore.replication.SnapshotChunk
+	(*Evidence)(nil),              // 12: tristore.replication.Evidence
+	(*Entry)(nil),                 // 13: tristore.replication.Entry
+	(*Descriptor)(nil),            // 14: tristore.replication.Descriptor
+	(*LogPosition)(nil),           // 15: tristore.replication.LogPosition
+	(*TermHistory)(nil),           // 16: tristore.replication.TermHistory
 }
 var file_internal_replication_replicationpb_wire_proto_depIdxs = []int32{
 	2,  // 0: tristore.replication.Envelope.sender:type_name -> tristore.replication.Sender
 	5,  // 1: tristore.replication.Envelope.messages:type_name -> tristore.replication.Message
 	4,  // 2: tristore.replication.Envelope.liveness:type_name -> tristore.replication.Liveness
-	11, // 3: tristore.replication.Liveness.evidence:type_name -> tristore.replication.Evidence
+	12, // 3: tristore.replication.Liveness.evidence:type_name -> tristore.replication.Evidence
 	0,  // 4: tristore.replication.Message.kind:type_name -> tristore.replication.MessageKind
-	12, // 5: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
-	13, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
-	14, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
+	13, // 5: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
+	14, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
+	15, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
 	1,  // 8: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
-	15, // 9: tristore.replication.Message.term_history:type_name -> tristore.replication.TermHistory
+	16, // 9: tristore.replication.Message.term_history:type_name -> tristore.replication.TermHistory
 	2,  // 10: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
 	2,  // 11: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
 	2,  // 12: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
-	13, // 13: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
-	14, // 14: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
-	15, // 15: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 13: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
+	15, // 14: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
+	16, // 15: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
+	2,  // 16: tristore.replication.SnapshotDelegation.sender:type_name -> tristore.replication.Sender
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_wire_proto_init() }
@@ -1155,7 +1242,7 @@ func file_internal_replication_replicationpb_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_wire_proto_rawDesc), len(file_internal_replication_replicationpb_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

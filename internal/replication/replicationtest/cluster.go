@@ -131,6 +131,7 @@ func (c *Cluster) Start(nodeIDs ...uint32) {
 		config := replication.Config{
 			Name: "test", Transport: state.transport, FS: state.disk, Directory: Directory, FirstMethod: 100,
 			CacheBytes: 1 << 20, MemTableBytes: 1 << 20, ListWitnessNodes: c.listNodes,
+			DelegatesSnapshots: func() bool { return true },
 		}
 		nodewitness.Serve(state.transport, resumptionFiles{state.disk})
 		c.options.Configure(nodeID, &config)
