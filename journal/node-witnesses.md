@@ -103,7 +103,8 @@ The round trip within a site was that of loopback. On real links it is added to 
 
 - A store has registers about 1.5 s after the failure, and replaces lost ones within a second. A restart in the first window waits as before.
 - A store that crashes in a healthy cluster has no registers. If the voters of two sites crash and those of only one return, the group therefore waits for `attest`, although the storage nodes have kept running.
-  Lagging registers would serve that run, and lose the last second in its twin. Permanent registers would be safe, but put a local round trip and other machines into every commit of a healthy cluster. Neither was built.
+  Lagging registers would serve that run, and lose the last second in its twin. The setting `permanent_witnesses` keeps the registers at all times, which is safe and serves it.
+  It is off, because it puts a local round trip and other machines into every commit of a healthy cluster, and no test has had real links within a site.
 - If five voters lose power or are killed, all five must return. The twin of that run has copies of the running machines, and only synced records in two sites would find it.
 - With three machines per site there is no stop record.
 - A store is blocked if a read quorum of its witnesses fails at once: six of nine, in a large cluster that has already lost a site. It fails as hung after two minutes, and a spare can then take its vote.

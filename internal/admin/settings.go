@@ -37,6 +37,9 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if !m.Supports(release.Feeds) && header.Settings.FeedRetentionMs != m.Settings().FeedRetentionMs {
 			return nil, fmt.Errorf("%w: feed_retention needs cluster version %d, and the cluster is at %d", errRefused, release.Feeds, m.ClusterVersion())
 		}
+		if !m.Supports(release.NodeWitnesses) && header.Settings.PermanentWitnesses {
+			return nil, fmt.Errorf("%w: permanent_witnesses needs cluster version %d, and the cluster is at %d", errRefused, release.NodeWitnesses, m.ClusterVersion())
+		}
 		withdrawsRights = withdrawsRights || m.Settings().AllowAnonymousReads && !header.Settings.AllowAnonymousReads
 		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
 	})

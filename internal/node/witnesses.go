@@ -31,3 +31,5 @@ func (n *Node) listWitnessNodes() (nodes []*clusterpb.Node) {
 	}
 	return nodes
 }
+
+func (n *Node) keepsWitnesses() bool { return n.Control.Map().Settings().GetPermanentWitnesses() }

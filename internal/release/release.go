@@ -141,7 +141,8 @@ const Policies = Release050
 // Feeds adds the outboxes of ranges with their commands and reads, the feeds and notification rules of buckets, and feed_retention.
 const Feeds = Release050
 
-// NodeWitnesses adds the methods witness.Register and witness.Resumption, and the witnesses that a store's state names.
+// NodeWitnesses adds the methods witness.Register and witness.Resumption, the witnesses that a store's state names,
+// and permanent_witnesses.
 const NodeWitnesses = Release050
 
 // VoterReverts adds the record of the absent cell members whose replacements can still be reverted.

@@ -114,8 +114,9 @@ func (n *nodeWitnesses) updateDemand() {
 		return
 	}
 	n.absentPeerCount = absentPeerCount
+	keepsWitnesses := h.config.KeepsWitnesses != nil && h.config.KeepsWitnesses()
 	switch replicas := h.replicaTable.ordered; {
-	case !slices.ContainsFunc(replicas, (*replica).isInOutage):
+	case len(replicas) == 0 || !keepsWitnesses && !slices.ContainsFunc(replicas, (*replica).isInOutage):
 		n.SetDemand(nodewitness.DeleteRegisters)
 	case slices.ContainsFunc(replicas, (*replica).hasWitnessedQuorum) && !slices.ContainsFunc(replicas, (*replica).isUnconfirmedVoter):
 		n.SetDemand(nodewitness.UseRegisters)

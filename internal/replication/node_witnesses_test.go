@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
 )
 
@@ -123,6 +124,44 @@ func TestAllVotersRestartWhileASiteIsDown(t *testing.T) {
 		c.Crash(listNodesOfSites(0, 1)...)
 		c.Start(listNodesOfSites(0, 1)...)
 		requireWithin(t, 4*time.Second, func() { c.requireValue("key", "committed") })
+	})
+}
+
+var withPermanentWitnesses = clusterOptions{nodeCount: 21, configure: func(_ uint32, config *replication.Config) {
+	config.KeepsWitnesses = func() bool { return true }
+}}
+
+// Without them, these crashes need an attestation; see TestTwoSitesWaitForTheThirdOrAnAttestation.
+func TestPermanentWitnessesServeAfterStaggeredCrashesOfVoters(t *testing.T) {
+	runCluster(t, withPermanentWitnesses, func(_ *testing.T, c *testCluster) {
+		c.put("key", "first")
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(0)...)
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(1)...)
+		c.Start(listSiteNodes(0)...)
+		c.put("key", "second")
+		c.Crash(listSiteNodes(2)...)
+		c.Start(listSiteNodes(1)...)
+		c.requireValue("key", "second")
+	})
+}
+
+func TestPermanentWitnessesFindARestoreThatNoVoterHasWitnessed(t *testing.T) {
+	runCluster(t, withPermanentWitnesses, func(_ *testing.T, c *testCluster) {
+		c.put("key", "old")
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(2)...)
+		copies := c.copyDisks(listSiteNodes(0)...)
+		c.put("key", "new")
+		c.Crash(listSiteNodes(1)...)
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		c.Start(listNodesOfSites(0, 2)...)
+		c.requireNoLeader()
+		c.Start(listSiteNodes(1)...)
+		c.requireValue("key", "new")
 	})
 }
 

@@ -1365,6 +1365,7 @@ type Settings struct {
 	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
 	HoldClusterVersion       bool                   `protobuf:"varint,21,opt,name=hold_cluster_version,json=holdClusterVersion,proto3" json:"hold_cluster_version,omitempty"`                   // Keeps the cluster version, so that an upgrade can be rolled back.
 	AllowAnonymousReads      bool                   `protobuf:"varint,170,opt,name=allow_anonymous_reads,json=allowAnonymousReads,proto3" json:"allow_anonymous_reads,omitempty"`               // Lets bucket policies grant reads to unsigned requests. Needs release.Policies.
+	PermanentWitnesses       bool                   `protobuf:"varint,110,opt,name=permanent_witnesses,json=permanentWitnesses,proto3" json:"permanent_witnesses,omitempty"`                    // See replication.Config.KeepsWitnesses. Needs release.NodeWitnesses.
 	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
 	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
@@ -1555,6 +1556,13 @@ func (x *Settings) GetHoldClusterVersion() bool {
 func (x *Settings) GetAllowAnonymousReads() bool {
 	if x != nil {
 		return x.AllowAnonymousReads
+	}
+	return false
+}
+
+func (x *Settings) GetPermanentWitnesses() bool {
+	if x != nil {
+		return x.PermanentWitnesses
 	}
 	return false
 }
@@ -5484,7 +5492,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xaa\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xdb\n" +
 	"\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
@@ -5510,7 +5518,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
 	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\x120\n" +
 	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x123\n" +
-	"\x15allow_anonymous_reads\x18\xaa\x01 \x01(\bR\x13allowAnonymousReads\x12\"\n" +
+	"\x15allow_anonymous_reads\x18\xaa\x01 \x01(\bR\x13allowAnonymousReads\x12/\n" +
+	"\x13permanent_witnesses\x18n \x01(\bR\x12permanentWitnesses\x12\"\n" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +

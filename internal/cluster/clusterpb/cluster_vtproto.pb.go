@@ -327,6 +327,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MaxConcurrentMoves = m.MaxConcurrentMoves
 	r.HoldClusterVersion = m.HoldClusterVersion
 	r.AllowAnonymousReads = m.AllowAnonymousReads
+	r.PermanentWitnesses = m.PermanentWitnesses
 	r.RepackAgeMs = m.RepackAgeMs
 	r.CheckpointPeriodMs = m.CheckpointPeriodMs
 	r.RepackGroupWidth = m.RepackGroupWidth
@@ -1990,6 +1991,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.RebuildDeadlineMs != that.RebuildDeadlineMs {
+		return false
+	}
+	if this.PermanentWitnesses != that.PermanentWitnesses {
 		return false
 	}
 	if this.FeedRetentionMs != that.FeedRetentionMs {
@@ -4659,6 +4663,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.PermanentWitnesses {
+		i--
+		if m.PermanentWitnesses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RebuildDeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildDeadlineMs))
@@ -8697,6 +8713,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.RebuildDeadlineMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildDeadlineMs))
 	}
+	if m.PermanentWitnesses {
+		n += 3
+	}
 	if m.FeedRetentionMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedRetentionMs))
 	}
@@ -12680,6 +12699,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentWitnesses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PermanentWitnesses = bool(v != 0)
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedRetentionMs", wireType)

@@ -53,10 +53,11 @@ type Config struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
-	// MaxLogBytes, DriveWitness, ListWitnessNodes and Observer are those of replication.Config.
+	// MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses and Observer are those of replication.Config.
 	MaxLogBytes      int
 	DriveWitness     replication.DriveWitness
 	ListWitnessNodes func() []*clusterpb.Node
+	KeepsWitnesses   func() bool
 	Observer         replication.ChangeObserver
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
@@ -148,6 +149,7 @@ func (s *Server) openHost() error {
 		MaxLogBytes:      s.config.MaxLogBytes,
 		DriveWitness:     s.config.DriveWitness,
 		ListWitnessNodes: s.config.ListWitnessNodes,
+		KeepsWitnesses:   s.config.KeepsWitnesses,
 		Observer:         s.config.Observer,
 		// No object request waits for control, and every node must register with a new leader.
 		DisablesEarlyFailover: true,

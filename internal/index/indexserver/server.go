@@ -61,12 +61,13 @@ type Config struct {
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
 
-	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness, ListWitnessNodes and Observer are those of replication.Config.
+	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses and Observer are those of replication.Config.
 	CacheBytes       int64
 	MemTableBytes    uint64
 	MaxLogBytes      int
 	DriveWitness     replication.DriveWitness
 	ListWitnessNodes func() []*clusterpb.Node
+	KeepsWitnesses   func() bool
 	Observer         replication.ChangeObserver
 	// TargetRequestRate is the request messages per second that one store should serve as a leader
 	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
@@ -136,6 +137,7 @@ func Open(config Config) (*Server, error) {
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
 		ListWitnessNodes:   config.ListWitnessNodes,
+		KeepsWitnesses:     config.KeepsWitnesses,
 		DelegatesSnapshots: func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
 		MaxProposalWait:    maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
