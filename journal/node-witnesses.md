@@ -33,6 +33,7 @@ shows that the store has lost nothing that it acknowledged. That is what an oper
 | What identifies a witness that has kept running? | Its run ID: it could then never forget a store. | A random ID per register. A restart, a deletion and an eviction are then the same event. A lost register proves nothing, and so counts towards a write quorum. |
 | Where is the wait? | In each kind of message: a follower's commit is a second path, and more will come. | In the log syncer, before any response of the sync is released. |
 | Which nodes? | Only the store's site: the loss of half of them would stop it. | Up to six there and three in another site, which are written after 5 ms. |
+| Which nodes are preferred? | Those without the index role, at first. In `dev` every node has it, and the crash of a site's voters took too many registers with it. | Those without a vote |
 | The write quorum in `dev` | Three, which would let a whole site's voters restart together. But if the other site and one local node fail, the store then stays blocked after the third site has returned. | Two |
 | A new set of witnesses | Delete the old one, then create the new one: a crash in between needs an operator. | A joint state, as in Raft |
 | Does `attest` end a wait for witnesses? | Yes: the twin of stop 1 is an attested commit followed by a restore. | Only with `--without-witnesses` |

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive"
@@ -18,16 +20,26 @@ func (n *Node) serveWitness() {
 }
 
 // listWitnessNodes omits the nodes that are only gateways, which come and go, and the removed ones.
+// A spare is listed without the roles of its stores, so that it is preferred to a voter.
 func (n *Node) listWitnessNodes() (nodes []*clusterpb.Node) {
 	m := n.Control.Map()
 	if m.Version == 0 || !m.Supports(release.NodeWitnesses) {
 		return nil
 	}
+	voterIDs := slices.Clone(m.Header.ControlNodes)
+	for _, cell := range m.Cells {
+		voterIDs = append(voterIDs, cell.NodeIds...)
+	}
 	for _, node := range m.Nodes {
-		hasState := node.Roles.GetStorage() || node.Roles.GetIndex() || node.Roles.GetControl()
-		if hasState && node.State != clusterpb.Node_REMOVED {
-			nodes = append(nodes, node)
+		hasStore := node.Roles.GetIndex() || node.Roles.GetControl()
+		if !hasStore && !node.Roles.GetStorage() || node.State == clusterpb.Node_REMOVED {
+			continue
 		}
+		if hasStore && !slices.Contains(voterIDs, node.Id) {
+			node = node.CloneVT()
+			node.Roles = &clusterpb.Roles{Storage: node.Roles.Storage}
+		}
+		nodes = append(nodes, node)
 	}
 	return nodes
 }

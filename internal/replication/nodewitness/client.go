@@ -43,6 +43,7 @@ type Config struct {
 	Transport *rpc.Transport
 	Store     Store
 	// ListNodes returns the nodes of the cluster, this one included, or none while they may not be used as witnesses.
+	// Only voters have the index or the control role.
 	ListNodes func() []*clusterpb.Node
 	Logger    *slog.Logger
 }

@@ -14,7 +14,7 @@ import (
 const maxProbedNodesPerSite = 9
 
 // orderCandidates returns at most limit nodes of each site, on distinct machines, in the order of preference. The racks
-// of a site take turns. Nodes without a store come first, so that voters can restart together, and seed spreads the
+// of a site take turns. Nodes without a vote come first, so that voters can restart together, and seed spreads the
 // stores of a large cluster over its nodes.
 func orderCandidates(nodes []*clusterpb.Node, seed uint64, limit int) []*clusterpb.Node {
 	type candidate struct {
