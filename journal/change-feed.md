@@ -54,7 +54,7 @@ That is seven reads of the index per segment. Each run measured without the feed
 The wrong guess was that the cost is per event. At 1,200 PUT/s the index took 110 to 125 µs more per PUT, and at 15,000 only 39 to 98:
 much of it is per segment, because a lone linearizable read wakes many stores.
 
-RESULTS
+The second version asks for hints every 250 ms. A reader first polls when the next segment is due, and checks the retention once. Its cost has not been measured.
 
 `BenchmarkArchiver` gives 0.82 µs of CPU per event for the archiver, without the network and the segment's PUT: 0.07 cores at 80,000 PUT/s. On processes,
 all gateways together took between 3 µs less and 36 µs more per small PUT, with the JSON and the POSTs. One webhook gets one POST of 1,000 events at a time, so with a round trip
@@ -65,7 +65,7 @@ A consumer that is behind would read one segment per two round trips, barely fas
 ## Checks
 
 - Three real archivers compete on a model of the outboxes, with lost hints, unknown outcomes, and pauses that outlast the retention. Removing any of six rules fails that test; `scripts/check-mutations` lists them.
-- `test/feed` compares the feed and a failing webhook with the clients' history and with the bucket's versions, under splits, moves, crashes, pauses, partitions and a site outage. SEEDS
+- `test/feed` compares the feed and a failing webhook with the clients' history and with the bucket's versions, under splits, moves, crashes, pauses, partitions and a site outage. It passed 16 seeds with `-load 3` (about 2,300 events and 60 ranges each), and 34 at the default load.
 
 Real clients and repeated runs found two bugs:
 
