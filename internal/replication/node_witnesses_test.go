@@ -234,17 +234,22 @@ func TestRegistersContradictCopiesThatLackOneCommit(t *testing.T) {
 }
 
 // The entry is synced but not recorded when node 5 crashes. Its next run must not acknowledge it from its disk alone.
+// Node 4 acknowledges nothing either, but lets the leader keep a live quorum during the restart.
 func TestRestartedStoreAcknowledgesNothingBeforeItsWitnessesHaveItsRun(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 27}, func(_ *testing.T, c *testCluster) {
-		c.Crash(append(c.listMachines(2), 4)...)
+	runCluster(t, clusterOptions{nodeCount: 27}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.Crash(c.listMachines(2)...)
 		c.put("key", "old")
 		time.Sleep(evidenceDelay)
-		c.Network.Partition([]uint32{5}, c.ListNodeIDs()[replicationtest.VoterCount:])
-		c.requireNoCommit(1, 2, 5, 7, 8)
+		c.Network.Partition([]uint32{4, 5}, c.ListNodeIDs()[replicationtest.VoterCount:])
+		appliedIndex := c.getStatus(1, rootGroupID).AppliedIndex
+		c.Host(1).ProposeAsync(rootGroupID, []byte("key=unrecorded"), func(any, error) {})
+		time.Sleep(2 * siteRoundTrip)
 		c.Crash(5)
 		c.Start(5)
 		c.attestStores(5)
-		c.requireNoCommit(1, 2, 5, 7, 8)
+		time.Sleep(evidenceDelay) // A further entry would need a sync of its own.
+		requireEqual(t, "applied index", c.getStatus(1, rootGroupID).AppliedIndex, appliedIndex)
 		c.Network.Heal()
 		c.put("key", "new")
 	})
