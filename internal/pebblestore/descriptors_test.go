@@ -63,7 +63,7 @@ func (s *testStore) startMonitor() (stop func()) {
 func TestShortageOfDescriptorsDelaysAStoreAndDoesNotFailIt(t *testing.T) {
 	var limit descriptorLimit
 	s := openWithOneTable(t, limit.buildConfig())
-	stopMonitor := s.startMonitor()
+	s.descriptors.lifetime.Store(new(t.Context())) // MonitorDrive would call checkTables concurrently with the test.
 	var attemptCount atomic.Int64
 	limit.set(func() bool { return attemptCount.Add(1)%3 != 0 })
 	for round := range 4 {
@@ -79,7 +79,6 @@ func TestShortageOfDescriptorsDelaysAStoreAndDoesNotFailIt(t *testing.T) {
 		t.Errorf("after %d attempts to open a file, the failure of the store is %v", attemptCount.Load(), err)
 	}
 	limit.set(func() bool { return false })
-	stopMonitor()
 	if err := s.Close(); err != nil {
 		t.Error(err)
 	}
