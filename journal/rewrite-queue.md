@@ -53,6 +53,21 @@ here on four busy cores. Compaction reads and writes 84+60, as erasure does. Cel
 | Maintainers | 4.5; 2.2 | 2.8; 3.6 |
 | The queue | 7.6; 1.2 | 8.6; 1.5 |
 
+The next runs have `-duration 20s -extent-size 48MiB` and the highest rates. Two ran at once on those cores, with a load average of up to 120 on the machine.
+
+| | Packing | Compaction |
+| --- | --- | --- |
+| Maintainers | 2.5; 2.2 and 2.5; 2.9 | 3.2; 3.3 and 2.3; 3.4 |
+| The queue alone | 3.1; 1.2 | 5.7; 1.6 |
+| And the pipeline of stripes | 3.5; 1.4 | 5.6; 1.6 |
+| And two batches | 2.9; 1.7 and 3.6; 1.6 | 4.3; 1.6 and 3.9; 1.6 |
+
+The gain that these runs show is that of the distribution. **They show none for the pipeline, and a loss for the second batch.** An output had one or two stripes, the backlog was two batches
+per node, so the first nodes took it all, and the processors were the limit. Both need a run with full outputs on an idle machine. The links would allow 33 MB/s: a byte is read, written as 1.71 and read back.
+
+Extrapolated from the slowest run to 1,002 nodes, 4 PB take 12 days of a cycle of 24.5, and need 6 Gbit/s between the sites in each direction for the cycle. That holds while extents become due evenly.
+If all are due at once, as after `erase start`, those 12 days exceed the 3.5 that the period leaves. A day at 10,000 PUT/s is packed in one day, at the highest rate of four cells, and one at 40,000 in 3.5.
+
 ## Limits
 
 - The highest rate counts bytes. Objects of 10 KB cost the index 16 times as much, up to 1,000 relocations per second for each batch.
