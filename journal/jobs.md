@@ -16,7 +16,7 @@ Its keys share the last index range with the newest bucket until that range spli
 ## A destination is an access key row
 
 A secret must be wrapped in control's log, its store and the recovery extents, be withheld from storage nodes, and be wrapped again when an upgraded
-cluster gets its master key. Access key rows have all of that, and a second kind of entity would have repeated it in seven files.
+cluster gets its master key. Access key rows have all of that, and a second kind of entity would have repeated all of it.
 The risk is that a webhook's receiver knows the secret, so the row must never authenticate: it has `admin_only` without `admin`, which both APIs
 already refused. `keys revoke --created-since` now also removes the destinations that a stolen key added.
 
