@@ -44,7 +44,9 @@ The tests in virtual time, against tristore, passed at once. The first run again
 | --- | --- | --- |
 | `dir/` | Stores a null version in a versioned bucket | Taken for suspended versioning, which blocked the task forever. One version is now accepted, and a second is a failed key. |
 | `a//b`, `../a` | Refuses the PUT, and also the listing | The key stayed in the failure list after its deletion. A refused listing now counts as empty. |
-| `a/b` beside `a` | Stores it, and does not list it | A restoration cannot find it. Only a verification, or a second version, reports it. |
+| `a/b` beside `a` | Stores it, and does not list it | A restoration cannot find it. Only a verification reports it. |
+
+Repeating the tests under load found that a restoration did not retry its first two requests, the checks of both buckets.
 
 ## Open
 

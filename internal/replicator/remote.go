@@ -26,7 +26,10 @@ import (
 // stallTimeout ends a request that transfers no byte.
 const stallTimeout = time.Minute
 
-var errStalled = fmt.Errorf("the endpoint has not responded for %v", stallTimeout)
+var (
+	errStalled     = fmt.Errorf("the endpoint has not responded for %v", stallTimeout)
+	errUnversioned = errors.New("versioning is not enabled")
+)
 
 // Endpoint addresses a bucket in path style.
 type Endpoint struct{ URL, Region, AccessKey, SecretKey, Bucket string }
@@ -126,7 +129,7 @@ func callRemote[Input, Output any](
 func (b *RemoteBucket) checkVersioning(ctx context.Context) error {
 	output, err := callRemote(ctx, b.client.GetBucketVersioning, &s3.GetBucketVersioningInput{Bucket: b.name})
 	if err == nil && output.Status != types.BucketVersioningStatusEnabled {
-		err = errors.New("versioning is not enabled")
+		err = errUnversioned
 	}
 	if err != nil {
 		return fmt.Errorf("bucket %q: %w", *b.name, err)

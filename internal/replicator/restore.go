@@ -73,10 +73,10 @@ func (r *Restoration) addCount(counter *int64, delta int64) {
 
 // Run returns nil once it has tried every key.
 func (r *Restoration) Run(ctx context.Context) error {
-	if err := r.Destination.checkVersioning(ctx); err != nil {
+	if err := checkBucket(ctx, r.Destination); err != nil {
 		return fmt.Errorf("check the destination: %w", err)
 	}
-	if err := r.Backup.checkVersioning(ctx); err != nil && getRemoteError(err) != (remoteError{}) {
+	if err := checkBucket(ctx, r.Backup); err != nil && !errors.Is(err, errUnversioned) {
 		return fmt.Errorf("check the backup: %w", err)
 	}
 	backup, present := r.Backup.listVersions(r.Prefix, "", maxPageSize), r.Destination.listVersions(r.Prefix, "", maxPageSize)
@@ -103,6 +103,18 @@ func (r *Restoration) Run(ctx context.Context) error {
 		}
 		group.Go(func() error { return r.restoreKey(ctx, versions, presentVersions) })
 	}
+}
+
+// checkBucket retries only transient errors, so that a wrong argument is reported at once.
+func checkBucket(ctx context.Context, bucket *RemoteBucket) (refusal error) {
+	err := retryRestoreStep(ctx, func() error {
+		err := bucket.checkVersioning(ctx)
+		if errors.Is(err, errUnversioned) || getRemoteError(err).status/100 == 4 {
+			refusal, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(refusal, err)
 }
 
 // skipToKey skips the keys before key, and returns the versions of key.

@@ -120,7 +120,7 @@ func (b *RemoteBucket) putVersion(ctx context.Context, u *upload) (*remoteVersio
 		b.lacksConditions.Store(true)
 	}
 	if err == nil && !created.isDurable() {
-		err = fmt.Errorf("bucket %q: versioning is not enabled", *b.name)
+		err = fmt.Errorf("bucket %q: %w", *b.name, errUnversioned)
 	}
 	return created, err
 }
