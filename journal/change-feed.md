@@ -54,7 +54,18 @@ That is seven reads of the index per segment. Each run measured without the feed
 The wrong guess was that the cost is per event. At 1,200 PUT/s the index took 110 to 125 µs more per PUT, and at 15,000 only 39 to 98:
 much of it is per segment, because a lone linearizable read wakes many stores.
 
-The second version asks for hints every 250 ms. A reader first polls when the next segment is due, and checks the retention once. Its cost has not been measured.
+The second version asks for hints every 250 ms. A reader first polls when the next segment is due, and checks the retention once. The two changes were measured only together,
+at 1,200 PUT/s, in four windows of 7 s on each of three clusters:
+
+| Without | With | With | Without | Difference of the means | Delivery p99 |
+| --- | --- | --- | --- | --- | --- |
+| 6,593 | 7,085 | 6,875 | 7,085 | 2.1% | 555, 554 ms |
+| 4,940 | 5,271 | 5,083 | 5,100 | 3.1% | 614, 639 ms |
+| 4,839 | 4,631 | 5,222 | 5,019 | 0.0% | 494, 526 ms |
+
+The means meet the target of 5%, but the noise is as large as the target: the first two windows alone differ by 7.5%, 6.7% and -4.3%. The index took 310 to 510 µs more in the last window than in the first,
+both without a feed. If that is an effect of stopping the feed and no drift, the means flatter it; the cause was not examined. For the same reason, the gain over the first version is not established.
+What remains per segment is a stripe, a commit, two listings, and one cross-checked read of each busy range. Running the delivery on the archiver's gateway would save the reader's share.
 
 `BenchmarkArchiver` gives 0.82 µs of CPU per event for the archiver, without the network and the segment's PUT: 0.07 cores at 80,000 PUT/s. On processes,
 all gateways together took between 3 µs less and 36 µs more per small PUT, with the JSON and the POSTs. One webhook gets one POST of 1,000 events at a time, so with a round trip
