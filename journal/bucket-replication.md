@@ -46,7 +46,8 @@ The tests in virtual time, against tristore, passed at once. The first run again
 | `a//b`, `../a` | Refuses the PUT, and also the listing | The key stayed in the failure list after its deletion. A refused listing now counts as empty. |
 | `a/b` beside `a` | Stores it, and does not list it | A restoration cannot find it. Only a verification reports it. |
 
-Repeating the tests under load found that a restoration did not retry its first two requests, the checks of both buckets.
+Repeating the tests under load found that a restoration did not retry its first two requests, the checks of both buckets, and that its
+attempts counted per key, so that a key with several versions failed in 1 of 52 runs with 10% of the requests failing. They now count per version.
 
 ## Open
 

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	maxRestoreAttempts = 8
+	// maxRestoreAttempts of one version or request last for about a minute.
+	maxRestoreAttempts = 12
 	maxRestoreFailures = 100
 )
 
@@ -143,25 +144,9 @@ func retryRestoreStep(ctx context.Context, step func() error) error {
 // restoreKey returns an error only to end the restoration.
 func (r *Restoration) restoreKey(ctx context.Context, versions, present []*remoteVersion) error {
 	key := versions[0].key
-	var history []*remoteVersion
-	err := retryRestoreStep(ctx, func() (err error) {
-		history, err = r.readHistory(ctx, versions)
-		return err
-	})
-	if err == nil {
-		if isRestoredPrefix(present, history) {
-			r.addCount(&r.report.PresentVersions, int64(len(present)))
-		}
-		isRepetition := false
-		err = retryRestoreStep(ctx, func() (err error) {
-			if isRepetition { // The failed request may have taken effect.
-				if present, err = r.Destination.listVersions(key, "", maxPageSize).takeVersions(ctx, key); err != nil {
-					return err
-				}
-			}
-			isRepetition = true
-			return r.appendHistory(ctx, history, present)
-		})
+	history, err := r.readHistory(ctx, versions)
+	if err == nil && len(history) > 0 {
+		err = r.appendHistory(ctx, history, present)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -191,7 +176,7 @@ func (r *Restoration) readHistory(ctx context.Context, versions []*remoteVersion
 		if version.isDeleteMarker {
 			continue
 		}
-		if err := r.Backup.readHeader(ctx, version); err != nil {
+		if err := retryRestoreStep(ctx, func() error { return r.Backup.readHeader(ctx, version) }); err != nil {
 			return nil, err
 		}
 		if version.origin == nil {
@@ -224,37 +209,58 @@ func isRestoredPrefix(present, history []*remoteVersion) bool {
 	return true
 }
 
-// appendHistory writes each version on the condition that its predecessor is current, so it never supersedes a client's write.
+// appendHistory gives each version its own attempts, so that a long history completes through a failing endpoint.
 func (r *Restoration) appendHistory(ctx context.Context, history, present []*remoteVersion) error {
-	if len(history) == 0 {
-		return nil
-	}
 	if !isRestoredPrefix(present, history) {
 		return errOtherHistory
 	}
+	r.addCount(&r.report.PresentVersions, int64(len(present)))
 	for index := len(present); index < len(history); index++ {
-		version := history[index]
-		if version.isDeleteMarker {
-			if err := r.Destination.putDeleteMarker(ctx, version.key, history[index-1].origin.etag); err != nil {
-				return err
+		version, isRepetition := history[index], false
+		err := retryRestoreStep(ctx, func() error {
+			if isRepetition { // The failed request may have taken effect.
+				present, err := r.Destination.listVersions(version.key, "", maxPageSize).takeVersions(ctx, version.key)
+				if err != nil {
+					return err
+				}
+				if !isRestoredPrefix(present, history) || len(present) < index {
+					return errOtherHistory
+				}
+				if len(present) > index {
+					return nil
+				}
 			}
-			r.addCount(&r.report.DeleteMarkers, 1)
-			continue
-		}
-		u, err := r.buildUpload(ctx, version)
+			isRepetition = true
+			return r.appendVersion(ctx, history, index)
+		})
 		if err != nil {
 			return err
 		}
-		if u.ifAbsent = index == 0; !u.ifAbsent {
-			u.ifMatch = history[index-1].origin.etag
+		if version.isDeleteMarker {
+			r.addCount(&r.report.DeleteMarkers, 1)
+		} else {
+			r.addCount(&r.report.Versions, 1)
+			r.addCount(&r.report.Bytes, version.size)
 		}
-		if _, err := r.Destination.putVersion(ctx, u); err != nil {
-			return err
-		}
-		r.addCount(&r.report.Versions, 1)
-		r.addCount(&r.report.Bytes, version.size)
 	}
 	return nil
+}
+
+// appendVersion writes history[index] on the condition that its predecessor is current, so it never supersedes a client's write.
+func (r *Restoration) appendVersion(ctx context.Context, history []*remoteVersion, index int) error {
+	version, predecessorETag := history[index], ""
+	if index > 0 {
+		predecessorETag = history[index-1].origin.etag
+	}
+	if version.isDeleteMarker {
+		return r.Destination.putDeleteMarker(ctx, version.key, predecessorETag)
+	}
+	u, err := r.buildUpload(ctx, version)
+	if err == nil {
+		u.ifAbsent, u.ifMatch = index == 0, predecessorETag
+		_, err = r.Destination.putVersion(ctx, u)
+	}
+	return err
 }
 
 func (r *Restoration) buildUpload(ctx context.Context, version *remoteVersion) (_ *upload, err error) {
