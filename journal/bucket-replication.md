@@ -49,6 +49,23 @@ The tests in virtual time, against tristore, passed at once. The first run again
 Repeating the tests under load found that a restoration did not retry its first two requests, the checks of both buckets, and that its
 attempts counted per key, so that a key with several versions failed in 1 of 52 runs with 10% of the requests failing. They now count per version.
 
+## Measurements
+
+`scripts/benchmark-replication`, with everything on one machine and on tmpfs, the photo mix, and 20 ms between the sites of each tristore cluster.
+Each row is a single run. In each, the source was then killed and deleted, and the restored bucket had every version from before the recovery point, in order.
+
+| Target | Cores | Offered PUT/s | Oldest recovery point | Copied when the load ended | Restored per second |
+| --- | --- | --- | --- | --- | --- |
+| tristore | 32, on a contended host | 1,200 for 35 s | 21.2 s | 38,546 of 42,329 | 641 |
+| MinIO, whose own rate without versioning was 2,166 | 32 | 1,083 for 35 s | 16.7 s | 35,681 of 38,065 | 1,179 |
+| tristore, paused for 10 s; two source nodes killed | 4 | 60 for 40 s | 26.2 s | 2,132 of 2,401 | 529 |
+
+Up to 10 s of the recovery point's age is the interval between watermarks. The runs are too short to show a steady state: the backlog at their end was 2 to 3 s of uploads
+at the two high rates. In the first row, the clients' p99 was 389 ms; no run without replication separates its share from the host's. Two more runs against
+tristore at 1,200 PUT/s, of 50 s and of 40 s with faults, gave no result within a timeout of 170 s, which the restoration's rate alone would explain.
+
+A restoration takes a HEAD, a read of the tags, a GET and a PUT in sequence for each version, so `--concurrency` and the latency should bound its rate. It was not tuned.
+
 ## Open
 
 - A batch ends with its slowest key, so one large object or one very hot key delays the other keys of its partition.
