@@ -6,6 +6,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with any fa
 The README lists those that are still [open](../README.md#known-issues).
 
 - [A restored copy of an abandoned store forgot its rollback](bug-abandoned-copy-forgot-its-rollback.md)
+- [A deposed leader counted a delegated snapshot as an acknowledgment](bug-delegated-snapshot-acknowledged-another-entry.md)
 - [A download that the gateway aborted was not logged](bug-aborted-slow-download-was-not-logged.md)
 - [A drive directory that was briefly absent under writes stayed failed](bug-absent-directory-stays-failed.md)
 - [`attest --accept-data-loss` made the last nodes discard their stores](bug-accepted-loss-discarded-last-stores.md)

@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"context"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // DamageTermArchive makes the next read of the group's term archive fail.
@@ -21,4 +24,13 @@ func (h *Host) IsWaitingForWitnesses() bool { return len(h.nodeWitnesses.ListBlo
 func (h *Host) IsReceivingSnapshot() bool {
 	isReceiving, _ := callOnLoop(h, func() (bool, error) { return len(h.receiver.snapshotSessions) > 0, nil })
 	return isReceiving
+}
+
+// DelayDelegations calls wait before the store handles each request to send a snapshot, like a queue in the repair lane.
+func (h *Host) DelayDelegations(wait func(ctx context.Context)) {
+	h.methods.snapshotDelegation.Unregister(h.config.Transport)
+	h.methods.snapshotDelegation.Handle(h.config.Transport, func(ctx context.Context, request *pb.SnapshotDelegation) (*pb.LogPosition, error) {
+		wait(ctx)
+		return h.snapshots.handleDelegation(ctx, request)
+	})
 }

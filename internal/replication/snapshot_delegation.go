@@ -12,7 +12,7 @@ import (
 )
 
 // A leader lets a follower in the recipient's site send a snapshot, so that the replacement of a voter does not cross the
-// links between sites. A snapshot holds only committed state, so its sender does not matter for safety. The transfer
+// links between sites. A snapshot holds only committed state, but a follower's can be ahead of the leader's. The transfer
 // occupies one of the leader's maxSendingSnapshots, and the leader retains its log meanwhile.
 
 // delegateReadyTimeout lets a follower apply the entry that has added the recipient, and hear from that store.

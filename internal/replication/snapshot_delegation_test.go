@@ -1,7 +1,9 @@
 package replication_test
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -78,5 +80,60 @@ func TestFormerVoterReturnsToAllGroups(t *testing.T) {
 		c.requireConvergence(rootGroupID, 2)
 		requireEqual(c.t, "snapshots of node 2", c.sumMetric("installed_snapshots_total", 2), 1)
 		c.WaitUntil("node 11 has no replica", func() bool { return c.Host(11).CountReplicas() == 0 })
+	})
+}
+
+// holdDelegations makes nodes 5 and 8 queue the requests for snapshots until release is called.
+func (c *testCluster) holdDelegations() (findDelegate func() uint32, release func()) {
+	var delegateID atomic.Uint32
+	released := make(chan struct{})
+	for _, nodeID := range []uint32{5, 8} {
+		c.Host(nodeID).DelayDelegations(func(ctx context.Context) {
+			delegateID.Store(nodeID)
+			select {
+			case <-released:
+			case <-ctx.Done():
+			}
+		})
+	}
+	return delegateID.Load, func() { close(released) }
+}
+
+// The delegate answers with an index of a later term. The deposed leader has another entry there, which four voters have.
+func TestDeposedLeaderCommitsNothingWithADelegatedSnapshot(t *testing.T) {
+	runCluster(t, clusterOptions{maxLogBytes: 10_000}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.Network.Isolate(2)
+		c.putMany("key", 20, 10_000)
+		time.Sleep(evidenceDelay)
+		findDelegate, release := c.holdDelegations()
+		c.Network.Heal()
+		c.WaitUntil("the leader has delegated a snapshot", func() bool { return findDelegate() != 0 })
+
+		delegate, majority := []uint32{findDelegate()}, []uint32{2, 5, 8, 6, 9}
+		c.Network.Partition([]uint32{3, 4, 7}, majority)
+		c.Network.Partition([]uint32{1}, slices.DeleteFunc(slices.Clone(majority), func(nodeID uint32) bool { return nodeID == delegate[0] }))
+		c.Network.PartitionOneWay([]uint32{1}, delegate)
+		var isAcknowledged atomic.Bool
+		c.Host(1).ProposeAsync(rootGroupID, []byte("key=minority"), func(_ any, err error) { isAcknowledged.Store(err == nil) })
+		c.WaitUntil("the delegate has applied an entry of the next term", func() bool {
+			return c.getStatus(delegate[0], rootGroupID).AppliedIndex > c.getStatus(1, rootGroupID).AppliedIndex
+		})
+		release()
+		time.Sleep(time.Second)
+		requireEqual(t, "the write of the minority is acknowledged", isAcknowledged.Load(), false)
+		c.Network.Heal()
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+// The call to the delegate has no timeout, and the transport needs 3 s to close the connection to an isolated node.
+func TestLeaderStopsWaitingForASilentDelegate(t *testing.T) {
+	runVoterReplacement(t, 3, func(t *testing.T, c *testCluster, replaceVoter func()) {
+		findDelegate, _ := c.holdDelegations()
+		c.setDesiredVoters(1, 11, 3, 4, 5, 6, 7, 8, 9)
+		c.WaitUntil("the leader has delegated a snapshot", func() bool { return findDelegate() != 0 })
+		c.Network.Isolate(findDelegate())
+		requireWithin(t, 2*time.Second, replaceVoter)
 	})
 }

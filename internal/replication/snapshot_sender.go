@@ -126,7 +126,9 @@ func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, 
 	if err != nil {
 		r.getLogger().Debug("snapshot not delivered", "peer_node_id", recipient.NodeId, "error", err)
 	} else if r.leader != nil {
-		// The recipient durably has the committed entries up to index, which is what this response says.
+		// The recipient durably has the committed entries up to index, which is what this response says. A delegate can
+		// have those of a later term, which differ from the uncommitted entries of a deposed leader.
+		index = min(index, r.hardState.Commit)
 		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.Term), Index: &index})
 		r.wake()
 	}
