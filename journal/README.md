@@ -310,6 +310,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The rate of background work on links between sites](background-rates.md)
 - [Baseline](baseline.md)
 - [Policies and temporary credentials](policies.md)
+- [Background jobs bypassed a Deny](bug-jobs-bypassed-a-deny.md)
 - [Raising the baseline to cluster version 5](baseline-5.md)
 - [Pacing large objects](bulk-pacing.md)
 - [The seeks of a synced append](hard-disks.md)

@@ -93,8 +93,8 @@ type condition struct {
 func (c *condition) holds(request *Request) bool {
 	value, isPresent := request.getValue(c.key)
 	switch {
-	case c.comparison == compareAbsence:
-		return matchesAny(c.patterns, fmt.Sprint(!isPresent), false, request)
+	case c.comparison == compareAbsence: // A listing without a prefix has the empty one for every other operator.
+		return matchesAny(c.patterns, fmt.Sprint(value == "" || !isPresent), false, request)
 	case !isPresent:
 		return c.holdsIfAbsent || c.isNegated
 	case c.comparison == compareAddress:

@@ -93,6 +93,11 @@ func (p pattern) matches(text string, isPrefix bool, request *Request) bool {
 	return true
 }
 
+// coversPrefix reports whether p matches every text that starts with prefix.
+func (p pattern) coversPrefix(prefix string, request *Request) bool {
+	return len(p) > 0 && p[len(p)-1].kind == tokenAnyText && p.matches(prefix, false, request)
+}
+
 // consume returns text without the start that t matches.
 func (t token) consume(text string, isPrefix bool, request *Request) (rest string, isMatch bool) {
 	literal := t.literal

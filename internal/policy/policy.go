@@ -55,7 +55,9 @@ type Request struct {
 	Key string
 	// IsAnyKey asks whether Action may be allowed on some key of Bucket. Each key must then be evaluated too.
 	IsAnyKey bool
-	Context  Context
+	// IsEveryKey asks whether Action is allowed on every key that starts with Key. One Allow must cover them all.
+	IsEveryKey bool
+	Context    Context
 }
 
 // Decision is the result of Evaluate.
@@ -122,8 +124,7 @@ func (s *statement) matches(request *Request, resource string) bool {
 	if !s.actions.contains(request.Action) || s.principals != nil && !slices.ContainsFunc(s.principals, request.Principal.hasName) {
 		return false
 	}
-	mayMatchSomeKey := request.IsAnyKey && s.excludesResources
-	if !mayMatchSomeKey && matchesAny(s.resources, resource, request.IsAnyKey, request) == s.excludesResources {
+	if s.matchesResources(request, resource) == s.excludesResources {
 		return false
 	}
 	for index := range s.conditions {
@@ -132,6 +133,18 @@ func (s *statement) matches(request *Request, resource string) bool {
 		}
 	}
 	return true
+}
+
+// matchesResources compares resource with s.resources. If request has a set of keys, resource is their common prefix. The
+// statement must then apply to all of them if it is an Allow for IsEveryKey, and otherwise to one.
+func (s *statement) matchesResources(request *Request, resource string) bool {
+	if !request.IsAnyKey && !request.IsEveryKey {
+		return matchesAny(s.resources, resource, false, request)
+	}
+	if needsEveryKey := request.IsEveryKey && !s.isDeny; needsEveryKey == s.excludesResources {
+		return matchesAny(s.resources, resource, true, request)
+	}
+	return slices.ContainsFunc(s.resources, func(p pattern) bool { return p.coversPrefix(resource, request) })
 }
 
 // hasName compares a name from parsePrincipals, which is never empty.

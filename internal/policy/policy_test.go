@@ -77,7 +77,7 @@ func TestCompiledScopesGrantExactlyTheirRights(t *testing.T) {
 			has := func(letter string) bool { return strings.Contains(text, letter) }
 			letters = append(letters, text)
 			scopes = append(scopes, &clusterpb.Scope{
-				Bucket: generateText(random, 2, "a"), Prefix: generateKey(),
+				Bucket: generateText(random, 2, "a") + generateText(random, 1, "", "", "/a"), Prefix: generateKey(),
 				Read: has("r"), Write: has("w"), Put: has("p"), DeleteVersions: has("v"), Lock: has("l"), BypassGovernance: has("b"),
 			})
 		}
@@ -88,7 +88,7 @@ func TestCompiledScopesGrantExactlyTheirRights(t *testing.T) {
 				var expected, namesBucket bool
 				for index, scope := range scopes {
 					isReached := map[string]bool{"key": strings.HasPrefix(request.Key, scope.Prefix), "any key": true, "bucket": scope.Prefix == ""}[requirement.reach]
-					expected = expected || isReached && scope.Bucket != "aa" && strings.ContainsAny(letters[index], requirement.letters)
+					expected = expected || isReached && (scope.Bucket == "" || scope.Bucket == "a") && strings.ContainsAny(letters[index], requirement.letters)
 					namesBucket = namesBucket || scope.Bucket == "a"
 				}
 				if (Evaluate(&request) == Allowed) != expected {
@@ -180,6 +180,53 @@ func TestConditions(t *testing.T) {
 		if (Evaluate(&request) == Allowed) != expected {
 			t.Errorf("%s: expected allowed = %v", condition, expected)
 		}
+	}
+}
+
+func TestDenyOfAListingWithoutAPrefix(t *testing.T) {
+	parsed, err := ParseBucketPolicy("photos", `{"Statement":{"Effect":"Deny","Principal":"*","Action":"s3:ListBucket","Resource":"*","Condition":{"Null":{"s3:prefix":true}}}}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for prefix, expected := range map[string]Decision{"": ExplicitlyDenied, "2027/": Allowed} {
+		request := Request{Principal: Principal{Owner: "alice"}, Action: ListBucket, Bucket: Bucket{Name: "photos", Owner: "alice", Policy: parsed}, Key: prefix}
+		if decision := Evaluate(&request); decision != expected {
+			t.Errorf("prefix %q: decision %d, expected %d", prefix, decision, expected)
+		}
+	}
+}
+
+func TestDecisionsOnSetsOfKeysAgreeWithThoseOnEachKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	allowedCount := 0
+	for range 5000 {
+		var statements []string
+		for _, effect := range []string{"Allow", "Allow", "Deny"}[:1+random.IntN(3)] {
+			element, resource := generateText(random, 1, "Not")+"Resource", generateText(random, 3, "a", "b", "?", "*", "*")
+			statements = append(statements, `{"Effect":"`+effect+`","Action":"s3:GetObject","`+element+`":"arn:aws:s3:::photos/`+resource+`"}`)
+		}
+		parsed, err := Parse(KindKey, `{"Statement":[`+strings.Join(statements, ",")+`]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		isAllowed := func(request Request) bool {
+			request.Principal, request.Action, request.Bucket = Principal{Owner: "alice", KeyPolicy: parsed}, GetObject, Bucket{Name: "photos", Owner: "alice"}
+			return Evaluate(&request) == Allowed
+		}
+		prefix := generateText(random, 2, "a", "b")
+		allowsEveryKey, allowsAnyKey := isAllowed(Request{Key: prefix, IsEveryKey: true}), isAllowed(Request{IsAnyKey: true})
+		if allowsEveryKey {
+			allowedCount++
+		}
+		for range 20 {
+			key := prefix + generateText(random, 3, "a", "b", "c")
+			if allowsKey := isAllowed(Request{Key: key}); allowsEveryKey && !allowsKey || allowsKey && !allowsAnyKey {
+				t.Fatalf("%s: key %q allowed = %v, every key with prefix %q = %v, any key = %v", statements, key, allowsKey, prefix, allowsEveryKey, allowsAnyKey)
+			}
+		}
+	}
+	if allowedCount < 1000 {
+		t.Errorf("%d policies allow every key of a prefix, expected at least 1000", allowedCount)
 	}
 }
 

@@ -1,6 +1,10 @@
 package policy
 
-import "github.com/tristore/tristore/internal/cluster/clusterpb"
+import (
+	"strings"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
 
 // scopeRights is a set of the rights of a scope.
 type scopeRights uint8
@@ -31,6 +35,9 @@ func CompileScopes(scopes []*clusterpb.Scope) *Policy {
 		actions: selectActions(func(action Action) bool { return action == ListAllMyBuckets }), resources: []pattern{{anyText}},
 	}}}
 	for _, scope := range scopes {
+		if strings.Contains(scope.Bucket, "/") { // It names no bucket, but its pattern would match keys.
+			continue
+		}
 		rights, bucket := getScopeRights(scope), token{literal: scope.Bucket}
 		var bucketConditions []condition
 		if scope.Bucket == "" { // Every bucket of the owner.

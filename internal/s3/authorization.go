@@ -66,6 +66,11 @@ func (r *request) checkOperation() error {
 		if err := r.checkAction(r.bucket, key, selectAction(policy.GetObject, versionID)); err != nil {
 			return err
 		}
+	case action == policy.ListenBucketNotification: // Events reveal names, and policies for Amazon S3 withhold those as s3:ListBucket.
+		key = r.query.Get("prefix")
+		if err := r.checkAction(r.bucket, key, policy.ListBucket); err != nil {
+			return err
+		}
 	case action.IsListing():
 		key = r.query.Get("prefix")
 	}
@@ -111,6 +116,20 @@ func (r *request) allows(bucket *clusterpb.Bucket, key string, action policy.Act
 // checkAction takes a nil bucket for one that the principal would own, under the request's bucket name.
 func (r *request) checkAction(bucket *clusterpb.Bucket, key string, action policy.Action) error {
 	return r.evaluate(bucket, policy.Request{Action: action, Key: key})
+}
+
+// checkJobActions returns nil if the principal may perform actions on every key of bucket that starts with prefix.
+// A background job ignores policies, so the principal that configures it needs the rights that it uses.
+func (r *request) checkJobActions(bucket *clusterpb.Bucket, prefix string, actions ...policy.Action) error {
+	for _, action := range actions {
+		err := r.evaluate(bucket, policy.Request{Action: action, Key: prefix, IsEveryKey: !action.IsListing()})
+		if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal {
+			return refusal.withMessage("%s needs %v on every key of %s with the prefix %.200q. %s", r.operation.name, action, bucket.Name, prefix, refusal.message)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // evaluate completes partial, and returns nil if it is allowed.

@@ -171,11 +171,19 @@ func (r *request) checkRestrictedBucketDeletion() error {
 		return err
 	}
 	bucket := r.clusterMap.Buckets[r.bucket.Id]
-	if bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF && !r.allows(bucket, "", policy.PutBucketVersioning) ||
-		len(bucket.GetLifecycleRules()) > 0 && !r.allows(bucket, "", policy.PutLifecycleConfiguration) ||
-		bucket.GetAccess().GetPolicy() != "" && !r.allows(bucket, "", policy.DeleteBucketPolicy) ||
-		bucket.GetAccess().GetPublicAccessBlock() != nil && !r.allows(bucket, "", policy.PutBucketPublicAccessBlock) {
-		return errAccessDenied.withMessage("Deleting a bucket requires the right to change its versioning, lifecycle rules, policy and public access block, if it has them. No scope has it.")
+	for action, isConfigured := range map[policy.Action]bool{
+		policy.PutBucketVersioning:              bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF,
+		policy.PutLifecycleConfiguration:        len(bucket.GetLifecycleRules()) > 0,
+		policy.PutBucketObjectLockConfiguration: bucket.GetObjectLock() != nil,
+		policy.DeleteBucketPolicy:               bucket.GetAccess().GetPolicy() != "",
+		policy.PutBucketPublicAccessBlock:       bucket.GetAccess().GetPublicAccessBlock() != nil,
+		policy.PutBucketNotification:            len(bucket.GetNotificationRules()) > 0,
+		policy.PutReplicationConfiguration:      bucket.GetReplication() != nil,
+		policy.PutInventoryConfiguration:        len(bucket.GetInventories()) > 0,
+	} {
+		if isConfigured && !r.allows(bucket, "", action) {
+			return errAccessDenied.withMessage("Deleting this bucket would remove a configuration that only %v can change. No scope has that right.", action)
+		}
 	}
 	return nil
 }

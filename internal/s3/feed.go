@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/notification"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -160,8 +161,10 @@ func (r *request) listenBucketNotification() error {
 	if !hasKnownType {
 		return newEventTypeError(r.query.Get("events"))
 	}
-	if err := r.enableFeed(); err != nil {
-		return err
+	if r.allows(r.bucket, "", policy.PutBucketNotification) { // A feed outlasts its listener, and keeps the names of deleted keys.
+		if err := r.enableFeed(); err != nil {
+			return err
+		}
 	}
 	cursor, err := r.feeds.GetNewestCursor(r.ctx, r.bucket.Id)
 	if err != nil {

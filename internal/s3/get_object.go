@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const maxReadAttempts = 3
@@ -153,7 +154,7 @@ func (o *objectResponse) writeHeaders() {
 	r.setEncryptionHeader(o.info.IsEncrypted)
 	r.setExpirationHeader(o.info)
 	r.setLockHeaders(o.info.Metadata.Lock)
-	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 {
+	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 && r.allows(r.bucket, r.key, selectAction(policy.GetObjectTagging, r.query.Get("versionId"))) {
 		r.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
 	if o.partCount > 0 {

@@ -54,9 +54,15 @@ func (r *request) putBucketInventory() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
-	// The job writes for the requester, so it needs that right. Configure refuses an absent bucket.
-	if target := r.clusterMap.FindBucket(configuration.TargetBucket); target != nil {
-		if err := r.checkAction(target, inventory.FormatPrefix(r.bucket, configuration), policy.PutObject); err != nil {
+	listing := policy.ListBucket
+	if configuration.IncludesAllVersions {
+		listing = policy.ListBucketVersions
+	}
+	if err := r.checkJobActions(r.bucket, configuration.GetPrefix(), policy.ListBucket, listing); err != nil {
+		return err
+	}
+	if target := r.clusterMap.FindBucket(configuration.TargetBucket); target != nil { // Configure refuses an absent bucket.
+		if err := r.checkJobActions(target, inventory.FormatPrefix(r.bucket, configuration), policy.PutObject); err != nil {
 			return err
 		}
 	}

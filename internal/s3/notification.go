@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/notification"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const (
@@ -80,6 +81,9 @@ func (r *request) putBucketNotification() error {
 		return err
 	}
 	for _, rule := range rules {
+		if err := r.checkJobActions(r.bucket, rule.Prefix, policy.ListBucket); err != nil {
+			return err
+		}
 		target, err := destination.Find(r.clusterMap, destination.ParseARN(rule.Arn), r.bucket.Owner)
 		if err == nil {
 			err = notification.CheckDestination(target)

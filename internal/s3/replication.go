@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const bucketARNPrefix = "arn:aws:s3:::"
@@ -55,6 +56,11 @@ func (r *request) putBucketReplication() error {
 	}
 	if err := r.confirmBucket(); err != nil {
 		return err
+	}
+	for _, rule := range replication.Rules {
+		if err := r.checkJobActions(r.bucket, rule.Filter.Prefix, policy.ListBucket, policy.GetObject, policy.GetObjectVersion, policy.GetObjectTagging); err != nil {
+			return err
+		}
 	}
 	if err := r.replicator.Configure(r.ctx, r.bucket, replication); err != nil {
 		return err

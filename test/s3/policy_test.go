@@ -87,6 +87,8 @@ func listGuardedRequests(owner client, versionID, uploadID string) (requests []g
 		"GET ?replication": "GetReplicationConfiguration ", "PUT ?replication": "PutReplicationConfiguration ", "DELETE ?replication": "PutReplicationConfiguration ",
 		"GET ?inventory": "GetInventoryConfiguration ", "GET ?inventory&id=a": "GetInventoryConfiguration ",
 		"PUT ?inventory&id=a": "PutInventoryConfiguration ", "DELETE ?inventory&id=a": "PutInventoryConfiguration ",
+		"GET ?notification": "GetBucketNotification ", "PUT ?notification": "PutBucketNotification ", "DELETE ?feed": "PutBucketNotification ",
+		"GET ?feed": "ListenBucketNotification ,ListBucket ", "GET ?events=unknown": "ListenBucketNotification ,ListBucket ",
 		"GET ?object-lock": "GetBucketObjectLockConfiguration ", "PUT ?object-lock": "PutBucketObjectLockConfiguration ",
 		"GET ?policy": "GetBucketPolicy ", "PUT ?policy": "PutBucketPolicy ", "GET ?policyStatus": "GetBucketPolicyStatus ",
 		"GET ?publicAccessBlock": "GetBucketPublicAccessBlock ", "PUT ?publicAccessBlock": "PutBucketPublicAccessBlock ",
@@ -261,6 +263,14 @@ func TestDenyAppliesToAnUploadInProgress(t *testing.T) {
 		writer.Close()
 		(<-result).expectError(http.StatusForbidden, "AccessDenied")
 		c.expectAbsent("key")
+	})
+}
+
+func TestTagCountNeedsTheRightToReadTags(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.put("key", "content", "x-amz-tagging", "a=b")
+		c.createKeyWithPolicy("root", statement{"Allow", "s3:GetObject*", "/*"}).get("key").expectHeader("x-amz-tagging-count", "1")
+		c.createKeyWithPolicy("root", statement{"Allow", "s3:GetObject", "/*"}).get("key").expectStatus(200).expectHeader("x-amz-tagging-count", "")
 	})
 }
 
