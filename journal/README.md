@@ -311,6 +311,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Baseline](baseline.md)
 - [Policies and temporary credentials](policies.md)
 - [Background jobs bypassed a Deny](bug-jobs-bypassed-a-deny.md)
+- [A session policy occupied a gateway](bug-session-policy-occupied-a-gateway.md)
 - [Raising the baseline to cluster version 5](baseline-5.md)
 - [Pacing large objects](bulk-pacing.md)
 - [The seeks of a synced append](hard-disks.md)

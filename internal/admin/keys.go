@@ -243,6 +243,9 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 			return fmt.Errorf(`%w: scope %d has "*" in bucket %q or prefix %q, which are matched literally; only a whole bucket name can be "*"`,
 				errInvalid, index+1, scope.Bucket, scope.Prefix)
 		}
+		if strings.Contains(scope.Bucket, "/") {
+			return fmt.Errorf(`%w: scope %d has a slash in bucket %q; the text after it belongs in "prefix"`, errInvalid, index+1, scope.Bucket)
+		}
 		if bucket := m.FindBucket(scope.Bucket); bucket != nil && bucket.Owner != key.Owner {
 			return fmt.Errorf("%w: scope %d names bucket %q of owner %q, which a key of owner %q cannot access",
 				errInvalid, index+1, bucket.Name, bucket.Owner, key.Owner)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	maxTrustedKeys   = 100
-	maxAudienceBytes = 1024
+	maxTrustedKeys        = 100
+	maxProviderFieldBytes = 1024
 )
 
 // putRole keeps the sessions of a role that it replaces, unless its identity provider or audience changes.
@@ -62,8 +63,10 @@ func parseTrust(m *cluster.Map, trust adminapi.Trust) (*clusterpb.Role, error) {
 		return nil, fmt.Errorf("%w: the role trusts %d access keys, expected at most %d", errInvalid, len(trust.AccessKeys), maxTrustedKeys)
 	case slices.ContainsFunc(trust.AccessKeys, cannotSign): // The error omits the ID, which may be a misplaced secret.
 		return nil, fmt.Errorf("trusted access key number %d: %w", slices.IndexFunc(trust.AccessKeys, cannotSign)+1, errNotFound)
-	case (trust.OIDCIssuer == "") != (trust.OIDCAudience == "") || len(trust.OIDCAudience) > maxAudienceBytes:
-		return nil, fmt.Errorf("%w: an identity provider needs both an issuer and an audience of at most %d bytes", errInvalid, maxAudienceBytes)
+	case (trust.OIDCIssuer == "") != (trust.OIDCAudience == "") || max(len(trust.OIDCIssuer), len(trust.OIDCAudience)) > maxProviderFieldBytes:
+		return nil, fmt.Errorf("%w: an identity provider needs both an issuer and an audience of at most %d bytes", errInvalid, maxProviderFieldBytes)
+	case strings.ContainsAny(trust.OIDCIssuer, "?#"): // OpenID Connect Discovery appends a path to it.
+		return nil, fmt.Errorf("%w: the issuer has a query or a fragment, expected the value of the claim iss", errInvalid)
 	case trust.OIDCIssuer != "":
 		if err := session.ValidateProviderURL(trust.OIDCIssuer); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)

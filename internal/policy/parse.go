@@ -125,7 +125,7 @@ func parseActions(members map[string]any) (actionSet, error) {
 	for _, name := range names {
 		var matched actionSet
 		if parsed, err := new(parser).parsePattern(strings.ToLower(name), true); err == nil && !strings.Contains(name, "$") {
-			matched = selectActions(func(action Action) bool { return parsed.matches(lowerActionNames[action], false, nil) })
+			matched = selectActions(func(action Action) bool { return parsed.matches(lowerActionNames[action], false, new(Request)) })
 		}
 		if matched == (actionSet{}) {
 			return named, fmt.Errorf("the action %.64q is not supported", name)

@@ -22,6 +22,14 @@ type token struct {
 	literal  string
 }
 
+const (
+	// maxMatchSteps limits one evaluation to about a millisecond. Matching is quadratic, and the holder of a session chooses both
+	// patterns and texts. A pattern that starts with * takes about one step for each byte of its text.
+	maxMatchSteps = 100_000
+	// literalBytesPerStep is the length of a literal whose comparison costs one more step.
+	literalBytesPerStep = 128
+)
+
 // pattern is a text with wildcards and variables.
 type pattern []token
 
@@ -62,7 +70,8 @@ func (p *parser) parseVariable(name string) (token, error) {
 	return token{kind: tokenVariable, variable: key}, err
 }
 
-// matches reports whether p matches text or, if isPrefix, some text that starts with it.
+// matches reports whether p matches text or, if isPrefix, some text that starts with it. The result has no meaning
+// once request has exceeded maxMatchSteps.
 func (p pattern) matches(text string, isPrefix bool, request *Request) bool {
 	// A mismatch extends the last * by one character. Earlier ones need no retry, because the last one can absorb their text.
 	index, retryIndex, retryText := 0, -1, ""
@@ -71,6 +80,9 @@ func (p pattern) matches(text string, isPrefix bool, request *Request) bool {
 			return true
 		}
 		if index < len(p) {
+			if request.matchStepCount += 1 + len(p[index].literal)/literalBytesPerStep; request.matchStepCount > maxMatchSteps {
+				return false
+			}
 			if p[index].kind == tokenAnyText {
 				if index++; index == len(p) {
 					return true

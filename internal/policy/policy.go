@@ -58,6 +58,8 @@ type Request struct {
 	// IsEveryKey asks whether Action is allowed on every key that starts with Key. One Allow must cover them all.
 	IsEveryKey bool
 	Context    Context
+
+	matchStepCount int
 }
 
 // Decision is the result of Evaluate.
@@ -70,6 +72,8 @@ const (
 	NotAllowedByKey
 	NotAllowedBySession
 	ExplicitlyDenied
+	// TooComplex means that the wildcards of the policies need too many steps for the request's texts.
+	TooComplex
 	Allowed
 )
 
@@ -80,6 +84,7 @@ func Evaluate(request *Request) Decision {
 	if isOwner && principal.KeyPolicy == nil && principal.Subject == "" && action.hasFlag(flagPolicy) {
 		return Allowed
 	}
+	request.matchStepCount = 0
 	var resource string
 	if principal.KeyPolicy != nil || principal.SessionPolicy != nil || bucket.Policy != nil {
 		if resource = bucket.Name; action.hasFlag(flagObject) {
@@ -93,6 +98,8 @@ func Evaluate(request *Request) Decision {
 	case !isOwner && (!isAllowedByBucket || action.hasFlag(flagOwnerOnly) || principal.Owner == "" && !action.hasFlag(flagAnonymous) ||
 		bucket.RestrictsPublicPolicy && bucket.Policy.IsPublic()):
 		return NotAllowedByBucket
+	case request.matchStepCount > maxMatchSteps:
+		return TooComplex
 	case isDeniedByBucket || isDeniedByKey || isDeniedBySession:
 		return ExplicitlyDenied
 	case principal.KeyPolicy != nil && !isAllowedByKey, action == BypassGovernanceRetention && !principal.MayBypassGovernance, action == 0:

@@ -230,6 +230,25 @@ func TestDecisionsOnSetsOfKeysAgreeWithThoseOnEachKey(t *testing.T) {
 	}
 }
 
+func TestMatchingIsLimitedAndThenRefuses(t *testing.T) {
+	const suffixPattern = `"arn:aws:s3:::photos/*.jpg",`
+	for resources, expected := range map[string]Decision{
+		strings.Repeat(suffixPattern, 90):                           Allowed,
+		`"arn:aws:s3:::photos/*` + strings.Repeat("?", 500) + `x",`: TooComplex,
+	} {
+		parsed, err := Parse(KindSession, `{"Statement":[{"Effect":"Allow","Action":"*","Resource":"*"},{"Effect":"Deny","Action":"*","Resource":[`+resources+`"arn:aws:s3:::b"]}]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request := Request{Principal: Principal{Owner: "alice", SessionPolicy: parsed}, Action: GetObject, Bucket: Bucket{Name: "photos", Owner: "alice"}, Key: strings.Repeat("a", 1024)}
+		for range 2 {
+			if decision := Evaluate(&request); decision != expected || request.matchStepCount > maxMatchSteps+10 {
+				t.Errorf("%.60s: decision %d after %d steps, expected %d", resources, decision, request.matchStepCount, expected)
+			}
+		}
+	}
+}
+
 func TestLimitsOfABucketPolicy(t *testing.T) {
 	parse := func(effect, principal string) *Policy {
 		parsed, err := ParseBucketPolicy("photos", `{"Statement":{"Effect":"`+effect+`","Principal":{"AWS":"`+principal+`"},"Action":"*","Resource":"*"}}`)

@@ -150,6 +150,8 @@ func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (er
 		return nil
 	case policy.ExplicitlyDenied:
 		return errAccessDenied.withMessage("A policy denies %v.", partial.Action)
+	case policy.TooComplex:
+		return errAccessDenied.withMessage("The policies have too many wildcards for a key or a header of this length.")
 	case policy.NotAllowedByKey:
 		if len(r.accessKey.Scopes) > 0 && !partial.Action.IsScopeable() {
 			return errAccessDenied.withMessage("%v requires an access key without scopes.", partial.Action)

@@ -117,6 +117,7 @@ func TestListenerGetsNewEventsUntilItsKeyIsRevoked(t *testing.T) {
 	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.requireFailure(400, "event type", "GET", bucketName+"?events=s3:Unknown", "")
 		rootSigner := f.signer
+		f.requireSuccess("PUT", bucketName+"?feed", "")
 		accessKey := f.useScopedKey("in/")
 		request := f.buildRequest(t.Context(), "GET", bucketName+"?events=s3:ObjectAccessed:*&events=s3:ObjectCreated:*&ping=10&prefix=in/&suffix=", "")
 		f.signer = rootSigner

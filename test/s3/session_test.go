@@ -180,3 +180,18 @@ func TestSessionExpires(t *testing.T) {
 		ann.postFormWithSession("key").expectError(400, "ExpiredToken")
 	})
 }
+
+func TestRightsThatCanNeverApplyAreRefused(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		for _, issuer := range []string{"https://login.example/?tenant=a", "https://login.example/" + strings.Repeat("a", 1024)} {
+			role := adminapi.RoleRequest{Owner: "root", Name: c.bucket, Policy: c.formatPolicy("", ownPhotos), Trust: adminapi.Trust{OIDCIssuer: issuer, OIDCAudience: "photos"}}
+			if _, err := adminapi.PutRole.Call(t.Context(), c.cluster.admin, role); err == nil || !strings.Contains(err.Error(), "issuer") {
+				t.Errorf("issuer %.40q: error %v, expected its refusal", issuer, err)
+			}
+		}
+		key := adminapi.AccessKey{Owner: "root", Scopes: []adminapi.Scope{{Bucket: c.bucket + "/2027", Read: true}}}
+		if _, err := adminapi.CreateKey.Call(t.Context(), c.cluster.admin, key); err == nil || !strings.Contains(err.Error(), "slash") {
+			t.Errorf("a scope with a slash in its bucket: error %v, expected its refusal", err)
+		}
+	})
+}
