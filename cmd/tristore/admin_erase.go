@@ -20,7 +20,7 @@ func newEraseCommand(flags *adminFlags) *cobra.Command {
 			Use: "start", Short: "Erase every object that was permanently deleted or overwritten until now",
 			Long: `Erase every object that was permanently deleted or overwritten until now.
 
-This rewrites every extent that has any garbage and compacts every index store, in the background. It deletes
+This removes their names and keys from every extent, and compacts every index store, in the background. It deletes
 no object and no noncurrent version. Nothing skips quarantine_period, so the erasure takes at least that long.`,
 		}),
 		newErasureCommand(flags, false, &cobra.Command{Use: "status", Short: "List what may still hold deleted objects; exit status 2 if anything does"}),
@@ -75,6 +75,7 @@ func printErasure(output io.Writer, erasure adminapi.Erasure) {
 	}
 	printErasureLocations(output, "Objects deleted before "+deletedBefore+" may remain in:", erasure.Remaining)
 	printErasureLocations(output, "\nThe cluster cannot erase these. Wipe or destroy them:", erasure.Removed)
+	printErasureLocations(output, "\nThe erasure does not cover these copies:", erasure.Copies)
 }
 
 func printErasureLocations(output io.Writer, heading string, locations []adminapi.ErasureLocation) {

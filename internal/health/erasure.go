@@ -136,7 +136,27 @@ func (s *Snapshot) DescribeErasure() adminapi.Erasure {
 	}
 	slices.SortFunc(erasure.Remaining, compareErasureLocations)
 	slices.SortFunc(erasure.Removed, compareErasureLocations)
+	erasure.Copies = s.listCopyLocations()
 	return erasure
+}
+
+// listCopyLocations returns the locations to which the cluster has copied objects or their keys on request.
+func (s *Snapshot) listCopyLocations() []adminapi.ErasureLocation {
+	locations := []adminapi.ErasureLocation{}
+	for _, bucket := range s.Buckets {
+		if bucket.State == clusterpb.Bucket_DELETED {
+			continue
+		}
+		for _, prefix := range bucket.InventoryPrefixes {
+			locations = append(locations, adminapi.ErasureLocation{Kind: "inventory", Name: bucket.Name + "/" + prefix, Detail: "keys, in the files from before the deletion"})
+		}
+		if replication := bucket.Replication; replication != nil {
+			detail := fmt.Sprintf("objects, in the target bucket %s; keys, while 'tristore admin jobs' shows them", replication.TargetBucket)
+			locations = append(locations, adminapi.ErasureLocation{Kind: "replication", Name: bucket.Name, Detail: detail})
+		}
+	}
+	slices.SortFunc(locations, compareErasureLocations)
+	return locations
 }
 
 func compareErasureLocations(a, b adminapi.ErasureLocation) int {

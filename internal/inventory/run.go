@@ -181,6 +181,9 @@ func (j *job) writePart(ctx context.Context, task *jobs.Task, state *taskState, 
 			state.Part.Files = append(state.Part.Files, file)
 			task.AddCount("rows", int64(rowCount))
 		}
+		if state.Part.IsComplete { // The stored state would keep the key after its erasure.
+			state.Part.LastKey, state.Part.VersionMarker = "", ""
+		}
 		task.SetState(state)
 	}
 	return task.Save(ctx)

@@ -47,7 +47,10 @@ func Start(config Config) *Runner {
 	r := &Runner{config: config, workers: worker.NewGroup(), assignments: map[assignmentID]*assignment{}}
 	r.workers.Go(r.followMap)
 	r.workers.Repeat(func(ctx context.Context) bool { return timing.Sleep(ctx, cleanupInterval) }, func(ctx context.Context) {
-		if err := r.deleteObsoleteRecords(ctx); err != nil && ctx.Err() == nil {
+		if slices.Index(rankGateways(listLiveGateways(config.Source.Map()), keyPrefix), config.NodeID) != 0 {
+			return
+		}
+		if err := r.DeleteObsoleteRecords(ctx); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("the records of former jobs remain until the next attempt", "error", err)
 		}
 	})
@@ -146,10 +149,11 @@ func (r *Runner) Report() *jobspb.Report {
 	return report
 }
 
-// deleteObsoleteRecords runs on one gateway. It reads the map after the listing, so that map has the job of every new record.
-func (r *Runner) deleteObsoleteRecords(ctx context.Context) error {
+// DeleteObsoleteRecords deletes the records of former jobs, which can have the keys of objects. It reads the map after the
+// listing, so that map has the job of every new record.
+func (r *Runner) DeleteObsoleteRecords(ctx context.Context) error {
 	m := r.config.Source.Map()
-	if !m.Supports(release.SystemBucket) || slices.Index(rankGateways(listLiveGateways(m), keyPrefix), r.config.NodeID) != 0 {
+	if !m.Supports(release.SystemBucket) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)

@@ -16,12 +16,19 @@ import (
 func (n *Node) startFeeds() {
 	n.Feeds = feed.NewService(feed.Config{Source: n.Control, Index: n.Index, Buckets: n.Store, SystemBucket: n.SystemBucket, WaitForTime: n.Control.WaitForTime})
 	n.addCloser(n.Feeds.Close)
+}
+
+// startFeedCleaner requires the feeds and the jobs.
+func (n *Node) startFeedCleaner() {
 	workers := worker.NewGroup()
 	maintenance.RepeatEachInterval(workers, n.Control, func(ctx context.Context) {
 		if clusterMap := n.Control.Map(); !clusterMap.Header.HasFeeds || clusterMap.FindFeedCleaner().GetId() != n.self.ID() {
 			return
 		}
 		report, err := n.Feeds.DeleteExpiredSegments(ctx)
+		if err == nil { // An erasure that waits for the report then covers the failed keys of former replications.
+			err = n.jobRunner.DeleteObsoleteRecords(ctx)
+		}
 		if err == nil {
 			n.erasureReports.Publish(report)
 		} else if ctx.Err() == nil && !errors.Is(err, cluster.ErrDeletionsSuspended) {

@@ -209,6 +209,7 @@ func (n *Node) startGateway() error {
 	n.startFeeds()
 	replicator, inventories := n.newReplicator(buckets), n.newInventories(buckets)
 	n.startJobs(n.Feeds.ListJobs, n.newDeliverer().ListJobs, replicator.ListJobs, inventories.ListJobs)
+	n.startFeedCleaner()
 	options := s3.Options{
 		Feeds: n.Feeds, IsStopping: n.isStopping.Load, Replicator: replicator, Inventories: inventories,
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,

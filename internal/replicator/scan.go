@@ -45,7 +45,7 @@ func (r *replication) scanSpan(ctx context.Context, task *jobs.Task) error {
 		if err := w.runPass(ctx, &state); err != nil {
 			return err
 		}
-		state.IsComplete, state.LastKey = true, ""
+		state.IsComplete = true
 		task.SetState(state)
 	}
 	if err := task.Save(ctx); err != nil {
@@ -128,8 +128,11 @@ func (w *worker) runPass(ctx context.Context, state *scanState) error {
 			return err
 		}
 		state.HasUnlistedFailures = state.HasUnlistedFailures || hasUnlistedFailures
-		w.task.SetState(state)
+		if !isAtEnd {
+			w.task.SetState(state)
+		}
 	}
+	state.LastKey = "" // The caller stores the end of the pass. A finished task would keep the key after its erasure.
 	return nil
 }
 

@@ -19,9 +19,11 @@ type Erasure struct {
 	Remaining []ErasureLocation `json:"remaining"`
 	// Removed are the drives and nodes that have left the cluster, which cannot erase them.
 	Removed []ErasureLocation `json:"removed"`
+	// Copies are the inventories and the replications, which an erasure does not cover.
+	Copies []ErasureLocation `json:"copies"`
 }
 
-// ErasureLocation is a placement group, a node or a drive.
+// ErasureLocation is a placement group, a node, a drive or a bucket.
 type ErasureLocation struct {
 	Kind   string `json:"kind"`
 	Name   string `json:"name"`

@@ -4,11 +4,15 @@ package forensics
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"maps"
 	"path"
 	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/encryption"
@@ -21,7 +25,10 @@ const (
 	envelopeVersion = 1
 	masterKeyIDTag  = 0x11 // Of field 2 of clusterpb.ClusterKey.
 	wrappedKeyTag   = 0x1a
+	tagLength       = encryption.StoredChunkSize - encryption.ChunkSize
 )
+
+const maxExpandedBytes = 1 << 20
 
 // Drives holds the files that AddFile has received. The zero value is empty.
 type Drives struct {
@@ -87,7 +94,7 @@ func (d *Drives) Contains(text string) bool {
 }
 
 // Decrypt opens every envelope, and tries its data key on every record. It returns the concatenation of the first chunk
-// of each object or part that it has recovered, if that has more than one chunk.
+// of each object or part that it has recovered, and of what those expand to if they are feed segments or gzip files.
 func (d *Drives) Decrypt(masterKey *encryption.MasterKey) (plaintext []byte) {
 	d.assembleExtents()
 	dataKeys := map[string]*encryption.DataKey{}
@@ -106,13 +113,24 @@ func (d *Drives) Decrypt(masterKey *encryption.MasterKey) (plaintext []byte) {
 	}
 	for _, dataKey := range dataKeys {
 		for _, chunk := range d.firstChunks {
-			if decrypted, err := dataKey.NewDecryptor(2*encryption.ChunkSize, 0, encryption.ChunkSize).Decrypt(nil, chunk); err == nil && len(decrypted) > 0 {
-				plaintext = append(plaintext, decrypted...)
+			size := int64(max(len(chunk)-tagLength, 0))
+			if decrypted, err := dataKey.NewDecryptor(size, 0, size).Decrypt(nil, chunk[:encryption.ComputeStoredSize(size)]); err == nil && len(decrypted) > 0 {
+				plaintext = append(append(plaintext, decrypted...), decompress(decrypted)...)
 				break
 			}
 		}
 	}
 	return plaintext
+}
+
+// decompress returns the readable start of a gzip file, the events of a feed segment, or nil.
+func decompress(content []byte) (expanded []byte) {
+	if reader, err := gzip.NewReader(bytes.NewReader(content)); err == nil {
+		expanded, _ = io.ReadAll(reader) // content may be only the first chunk.
+	} else if length, err := s2.DecodedLen(content[1:]); err == nil && length <= maxExpandedBytes {
+		expanded, _ = s2.Decode(nil, content[1:]) // Most contents are no segments.
+	}
+	return expanded
 }
 
 // findClusterKeys unwraps the keys in every copy of the key ring.
