@@ -144,11 +144,15 @@ func (f *fixture) createOnlyWritableGroup() (groupID uint32) {
 
 // failReads makes the reads of the extents of kinds fail. A checkpoint that cannot be read back gets no manifest.
 func (f *fixture) failReads(kinds ...cluster.ExtentKind) {
+	f.failExtentReads(func(extentID uint64) bool { return slices.Contains(kinds, cluster.GetExtentKind(extentID)) })
+}
+
+func (f *fixture) failExtentReads(isSelected func(extentID uint64) bool) {
 	for _, filesystem := range f.listDrives() {
 		filesystem.InjectErrors(func(operation drivefs.Operation, name string) error {
 			extentText, _, _ := strings.Cut(path.Base(name), ".")
 			extentID, _ := strconv.ParseUint(extentText, 16, 64)
-			if operation == drivefs.OperationRead && slices.Contains(kinds, cluster.GetExtentKind(extentID)) {
+			if operation == drivefs.OperationRead && isSelected(extentID) {
 				return syscall.EMFILE
 			}
 			return nil

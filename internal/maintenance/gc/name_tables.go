@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -139,6 +140,9 @@ func (c *collector) measureNameTable(ctx context.Context, tableRow *clusterpb.Ex
 		measured.isUndecided = tableRow.State == clusterpb.Extent_QUARANTINED && !described.LacksNames
 		return nil
 	}
+	if isUnused, err := c.lacksUnnamedRecords(ctx, described); isUnused || err != nil {
+		return err
+	}
 	// The measurements of the described extent examine the names. Its time also covers a successor that it does not use yet.
 	measured.referencedBytes, measured.startedMs = measured.RecordBytes, described.ErasedBeforeMs
 	if described.State == clusterpb.Extent_SEALED && needsNewEncoding(tableRow, described) {
@@ -148,4 +152,24 @@ func (c *collector) measureNameTable(ctx context.Context, tableRow *clusterpb.Ex
 		})
 	}
 	return err
+}
+
+// lacksUnnamedRecords reports an output that has received none of the records for which its table was written, because they
+// were unreadable or its time had ended. Its measurements never examine that table.
+func (c *collector) lacksUnnamedRecords(ctx context.Context, row *clusterpb.Extent) (bool, error) {
+	if row.State != clusterpb.Extent_SEALED || row.NameTableId != 0 || needsSearch(row) {
+		return false, nil
+	}
+	errFound := errors.New("a record is unnamed")
+	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
+		if _, isUnnamed := nametable.ParseReference(entry.Owner); isUnnamed {
+			return errFound
+		}
+		return nil
+	})
+	if err == nil || errors.Is(err, errFound) {
+		return err == nil, nil
+	}
+	// It is not wrapped, because damage of the extent of row says nothing about its table.
+	return false, fmt.Errorf("find an unnamed record in extent %#x: %s", row.Id, err.Error())
 }
