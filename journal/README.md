@@ -328,6 +328,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [What needs the admin certificate](admin-certificate.md)
 - [Object Lock](object-lock.md)
 - [Small steps of the clocks ended a retention](bug-small-clock-steps-ended-retentions.md)
+- [An erasure was complete while names remained](bug-erasure-left-names-behind.md)
+- [A search for many extents never began](bug-large-index-search-never-began.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)
 - [A cluster time that never steps back](monotonic-cluster-time.md)

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -29,6 +32,8 @@ const (
 	maxPageDuration = time.Second
 	// maxFoundRecords bounds the results of a search that are in memory.
 	maxFoundRecords = 16384
+	// concurrentRowReads rows are read from control at once. Each read takes two or three round trips between sites.
+	concurrentRowReads = 32
 )
 
 // indexSearcher limits the share of the time in which the index is scanned again for the same extents.
@@ -84,22 +89,52 @@ func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, er
 
 // listDueUnrecoverable returns, by ID, the unrecoverable extents that have new garbage, were not
 // measured within the audit period or since the erasure cutoff, or have reached the end of their quarantine.
+//
+// After a recovery, more can be due than one search takes. The undecodable ones come first, because their records lack
+// redundancy, and then the quarantined ones, whose space the rewrites of the others may need.
 func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	clusterMap := c.Source.Map()
-	rows := map[uint64]*clusterpb.Extent{}
+	var undecodableIDs, quarantinedIDs, otherIDs []uint64
 	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
-	return rows, cluster.VisitExtents(ctx, c.Table, query, func(listed *clusterpb.Extent) error {
-		if len(rows) == maxSearchedExtents || !isSearchDue(listed, c.Clock.Now(), clusterMap) {
-			return nil
+	err := cluster.VisitExtents(ctx, c.Table, query, func(listed *clusterpb.Extent) error {
+		extentIDs := &otherIDs
+		if listed.Unrecoverable {
+			extentIDs = &undecodableIDs
+		} else if listed.State == clusterpb.Extent_QUARANTINED {
+			extentIDs = &quarantinedIDs
 		}
-		row, next, err := c.readPlan(ctx, listed.Id)
-		if next == actionReclaim || next == actionEndQuarantine {
-			rows[row.Id] = row
+		if len(*extentIDs) < maxSearchedExtents && isSearchDue(listed, c.Clock.Now(), clusterMap) {
+			*extentIDs = append(*extentIDs, listed.Id)
 		}
-		return err
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	extentIDs := slices.Concat(undecodableIDs, quarantinedIDs, otherIDs)
+	return c.readDueRows(ctx, extentIDs[:min(len(extentIDs), maxSearchedExtents)])
+}
+
+// readDueRows returns, by ID, the rows on which two sites agree of those of extentIDs whose next step needs a proof.
+func (c *collector) readDueRows(ctx context.Context, extentIDs []uint64) (map[uint64]*clusterpb.Extent, error) {
+	rows := map[uint64]*clusterpb.Extent{}
+	var mutex sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(concurrentRowReads)
+	for _, extentID := range extentIDs {
+		reads.Go(func() error {
+			row, next, err := c.readPlan(ctx, extentID)
+			if next == actionReclaim || next == actionEndQuarantine {
+				mutex.Lock()
+				defer mutex.Unlock()
+				rows[row.Id] = row
+			}
+			return err
+		})
+	}
+	return rows, reads.Wait()
 }
 
 func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) bool {
