@@ -28,6 +28,8 @@ The leader's own monotonic clock carries the time between heartbeats. After a ga
 
 The time in which two sites are down no longer counts, even if it is under two minutes, and neither do up to 2 s before it. No node can tell that time from a step.
 The model of the fault harnesses allowed a refusal until 2 s after the date. It now adds each interval of at least a second in which requests failed and no write succeeded, plus those 2 s. Its bound on an early end is unchanged.
+A second reader confirmed that, and narrowed the late side. It had counted outages long after a retention's end, the part of an outage before its start, and status 501. A failure before the first write had counted from 1970.
+The model still cannot tell the loss of two sites from a slow failover.
 
 A heartbeat and its answer have 10 more bytes. Quarantines and lifecycle rules keep the elapsed time: the first have a second proof, and the second count days.
 
@@ -38,4 +40,5 @@ retention ends within 300 ms of its true time after three steps and failovers.
 
 ## What remains
 
-A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error. A jump of the leader's monotonic clock by under 2 s counts until the next heartbeats.
+A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error, unless the time is corrected first. That breaks no promise: no step shortens that retention, and the cluster has no other source of the date.
+The time of the request's signature was rejected as one, because every client with a slow clock would be refused after its date. A jump of the leader's monotonic clock by under 2 s counts until the next heartbeats.

@@ -88,7 +88,7 @@ func (w *Workload) trackOutages(method string, result response) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	nowMs := time.Now().UnixMilli()
-	if result.err != nil || result.status >= http.StatusInternalServerError {
+	if result.err != nil || result.status >= http.StatusInternalServerError && result.status != http.StatusNotImplemented {
 		w.hasFailedSinceWrite = true
 	} else if result.isSuccess() && method == http.MethodPut {
 		if w.hasFailedSinceWrite && nowMs-w.lastWriteMs >= minOutage.Milliseconds() {
@@ -99,11 +99,17 @@ func (w *Workload) trackOutages(method string, result response) {
 }
 
 // computeRetentionDelayMs returns by how much the outages before nowMs may have extended the retention of current.
+// Only the time between its start and its end counts.
 func (w *Workload) computeRetentionDelayMs(current lock, nowMs int64) (delayMs int64) {
 	earliestStartMs := current.retainUntilMs - (time.Second + maxRetention + w.maxClockError).Milliseconds()
-	for _, o := range append(slices.Clip(w.outages), outage{w.lastWriteMs, math.MaxInt64}) {
-		if o.endMs >= earliestStartMs && o.startMs < nowMs && (o.endMs != math.MaxInt64 || w.hasFailedSinceWrite) {
-			delayMs += min(o.endMs, nowMs) - o.startMs + timeRecordInterval.Milliseconds()
+	outages := w.outages
+	if w.hasFailedSinceWrite {
+		outages = append(slices.Clip(outages), outage{w.lastWriteMs, math.MaxInt64})
+	}
+	for _, o := range outages {
+		latestEndMs := current.retainUntilMs + w.maxClockError.Milliseconds() + delayMs
+		if o.endMs >= earliestStartMs && o.startMs < min(nowMs, latestEndMs+timeRecordInterval.Milliseconds()) {
+			delayMs += min(o.endMs, nowMs) - max(o.startMs, earliestStartMs) + timeRecordInterval.Milliseconds()
 		}
 	}
 	return delayMs

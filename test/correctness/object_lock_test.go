@@ -196,6 +196,23 @@ func TestSmallStepsAndFailoversNeitherEndNorExtendARetention(t *testing.T) {
 	})
 }
 
+// The step precedes the retention, so the boot clocks alone would end it early by that step.
+func TestRetentionThatBeginsAfterAStepKeepsItsDateOnceTheTimeIsCorrected(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const step = time.Minute
+		f, restartNodes := newFixtureWithRestarts(t)
+		f.enableObjectLock(1)
+		restartNodes(step)
+		f.requireClusterTime(step, 3*time.Second)
+		until := time.Now().Add(step + 20*time.Second)
+		versionPath := f.putRetainedVersion(until)
+		restartNodes(0)
+		f.resetTime()
+		f.requireRetentionEnd(versionPath, until, time.Second)
+	})
+}
+
 // The cluster time was far behind when the default retention began, and the correction of the clocks is a step.
 func TestDefaultRetentionLastsItsPeriodAfterAStepBack(t *testing.T) {
 	t.Parallel()
