@@ -2,6 +2,7 @@ package correctness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -96,7 +97,7 @@ func TestPausedRepackerCannotRelocateToAnErasedName(t *testing.T) {
 		f.WaitUntil(func() error {
 			row, err := f.Node(0).Control.GetExtent(t.Context(), f.outputID)
 			if err != nil || row.GarbageBytes == 0 {
-				return fmt.Errorf("the output has the row {%v} and the error %v, expected garbage", row, err)
+				return errors.Join(fmt.Errorf("the output has the row {%v}, expected garbage", row), err)
 			}
 			row.ErasedBeforeMs, row.MeasuredMs = 1, 0 // Only its erasure is due.
 			_, err = f.Node(0).Control.UpdateExtent(t.Context(), row)
