@@ -167,3 +167,7 @@ The steps were `3000:10s,7000:10s,9000:10s,11000:15s,14000:15s`. The clients of 
 - **The late PUTs at 7,000 are those of the first second,** in which the only range splits.
 - **The lower latency is paid for with CPU.** At 9,000 PUT/s the processes take 4,270 to 4,370 µs per PUT, against 3,210 to 3,310, because the gateways write 1,590 stripes per second instead of 490. At 14,000 it is 3,220 against 2,910.
   The machines are then 60 to 70% busy, and two thirds of that is the kernel and the tunnel. GETs wait behind this work, which is probably why their p99 is worse than in 0.4.0.
+
+## At full size, with subscriptions
+
+**Question.** With 156 gateways and four cells, do followers answer the commits, and is the paced send shorter? Does the objective now hold at 80,000 PUT/s, and for 60 s without a site while 150 drives rebuild?
