@@ -171,3 +171,41 @@ The steps were `3000:10s,7000:10s,9000:10s,11000:15s,14000:15s`. The clients of 
 ## At full size, with subscriptions
 
 **Question.** With 156 gateways and four cells, do followers answer the commits, and is the paced send shorter? Does the objective now hold at 80,000 PUT/s, and for 60 s without a site while 150 drives rebuild?
+
+This is ca3c8205, once, on a new set of 498 machines whose hosts withheld 120 to 280 of their 1,767 cores. There was no baseline on these hosts. The steps were `10000:10s,40000:15s,60000:10s,80000:35s,100000:15s`, and the site was paused for 70 s.
+All 78 clients are included, and none of their histories had a violation.
+
+| Offered PUT/s | In time | PUT p50 / p99, ms (limit 42) | GET p50 / p99, ms (limit 21) | Refused; timed out |
+| --- | --- | --- | --- | --- |
+| 10,000, from one range | 98.30% | 97 / 307 | 53 / 227 | 0; 0 |
+| 40,000 | 99.10% | 105 / 244 | 52 / 174 | 0; 0 |
+| 60,000 | 98.85% | 114 / 256 | 53 / 178 | 0; 0 |
+| 80,000, with the date change | 97.54% | 126 / 324 | 58 / 252 | 0; 5 |
+| 100,000 | 94.74% | 154 / 422 | 71 / 340 | 0; 11 |
+| 40,000, the 10 s after the pause of a site | 94.70% | 130 / 430 | 50 / 223 | 0; 0 |
+| 40,000, the next 60 s | 98.33% | 126 / 291 | 47 / 174 | 14; 54 |
+| 40,000, the site returns | 97.87% | 116 / 324 | 54 / 203 | 0; 0 |
+
+**The objective was missed at every rate.** The median client had 98.28% in time at 80,000 PUT/s, and 98.97% in the outage. All timeouts of a step belong to one client with a send delay of 19 or 47 ms at p99.
+
+| Stage at 80,000 PUT/s, ms | Requests: p50 / p90 / p99 | f8b36951 | Share of slow uploads, % |
+| --- | --- | --- | --- |
+| receive | 1 / 3 / 24 | 1 / 4 / 37 | 34 |
+| batch | 21 / 44 / 49 | 19 / 43 / 49 | 9 |
+| send | 16 / 23 / 25 | 14 / 23 / 25 | 5 |
+| sync | 34 / 52 / 94 | 30 / 49 / 76 | 26 |
+| commit | 43 / 69 / 97 | 58 / 74 / 121 | 27 |
+
+| Half / 90% / last | Machines | Process, % | Kernel and other processes, % | Withheld, % | Idle, % | µs per upload: process; machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| client | 78 | 14 / 15 / 18 | 23 / 27 / 34 | 10 / 30 / 44 | 49 / 63 / 69 | 409; 1101 |
+| gateway | 156 | 19 / 22 / 24 | 31 / 34 / 38 | 7 / 27 / 55 | 40 / 48 / 52 | 1517; 3899 |
+| index | 39 | 30 / 37 / 40 | 16 / 21 / 22 | 10 / 29 / 57 | 41 / 63 / 100 | 831; 1265 |
+| storage | 225 | 14 / 16 / 20 | 32 / 37 / 46 | 8 / 37 / 68 | 42 / 54 / 64 | 1169; 3820 |
+
+- **Followers now answer 93% of the commits** whose leader is in another site, and the commit's median fell by 15 ms. The index takes 831 µs per PUT for it, against 618. The client's median did not fall: the other stages were 8 ms longer on these hosts, and I cannot account for the rest.
+- **The paced send is still 16 ms.** Pacing by the median unit halved it in virtual time, and did nothing here. It is 4 ms at 40,000 PUT/s with all sites up, and 15 at that rate without a site, so it follows the bytes that a gateway sends: about 200 MB/s, near the limit of these machines' tunnels.
+- **What stands in the way.** No stage dominates any more: a PUT waits 21 ms for its stripe, 16 to send it, 34 for the slowest needed drive, and 43 for the commit, against 21 each for the last two. The excess of the round trips is present at 10,000 PUT/s,
+  where the machines are mostly idle but the hosts withhold as much, so it is probably the wait for a processor on each of five hops. A GET's read of the index alone takes 46 ms on average. Fewer hops, or hosts that withhold less, would show which.
+- **In the outage, repair read 15 bytes per byte,** and the scrubber read 957 MB/s beside its 4,700.
+- **Health was critical 15 s after the site returned:** two cells had five voters that were up to date. In one of them, two returned voters and two on starved machines of another site were behind. The run ended before it cleared.
