@@ -40,9 +40,16 @@ release 0.4.0 restored the 20 keys, and answered their GETs with status 500. Wit
 
 The tests are in `test/correctness/tombstone_test.go`.
 
+## Drives that leave the group
+
+One run of the simulation failed because a tombstone remained two minutes after all objects were deleted. Its log was not kept, and the failure did not recur, so the cause is inferred from the code.
+The group's maintainer lists only the current drives, and the sweep of moved slots listed only shard files. The faults that delay the log also replace drives, so a former drive or the destination of a cancelled move kept its tombstones for good.
+
+The sweep of moved slots now expires them, by the same rule of two sweeps. Deleting them at once would be wrong: a recovery from the late log can restore a map in which that drive is still a member.
+Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 drives.
+
 ## What remains
 
 - If the collector crashes between deleting an extent's row and its files, the sweep deletes them without tombstones, because a file without a row is no proof. Those keys are listed as dangling.
 - So are the keys of a late log on a node that control does not hear.
 - An output whose row and files are all gone, from drives that still answer, leaves no trace. Its objects are lost, and `recover` lists them as deleted instead of dangling.
-- A drive that leaves the group before its tombstones expire keeps those empty files.

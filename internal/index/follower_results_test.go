@@ -11,10 +11,13 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 const (
@@ -242,6 +245,53 @@ func TestPeekOfAnUploadIsLocalAndNeedsASecondReplica(t *testing.T) {
 		f.Network.Partition([]uint32{answeringFollowerID}, []uint32{2, 3, 4, 5, 6, 7, 8, 9})
 		if upload, _ := f.client.PeekUpload(f.ctx, makeKey("key"), []byte("id"), 10); upload != nil {
 			t.Errorf("a replica without peers returned upload %v, expected none", upload)
+		}
+	})
+}
+
+// fenceOtherRange records a metadata recovery of the keys from "z" on, which must have a range of their own.
+func (f *fixture) fenceOtherRange(incarnation uint64) {
+	f.Source.ModifyHeader(func(header *clusterpb.Header) {
+		header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: indexkey.Encode(bucketID, "z"), Incarnation: incarnation})
+	})
+}
+
+// Nothing tells the client whether the store of an older subscription has retired the replicas that the recovery has superseded.
+func TestClientIgnoresASubscriptionFromBeforeARecoveryFence(t *testing.T) {
+	runFixture(t, indextest.Options{SiteRoundTrip: failoverRoundTrip}, func(f *fixture) {
+		f.split("z")
+		f.prepareRemoteLeader()
+		time.Sleep(indexpb.SubscriptionPeriod)
+		f.expectWithin(followerCommitLimit, func() { f.put("key", 2) })
+		f.fenceOtherRange(1)
+		startTime := time.Now()
+		f.put("key", 3)
+		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
+			t.Errorf("the commit took %v with the old subscription, expected two round trips", elapsed)
+		}
+		time.Sleep(indexpb.SubscriptionPeriod)
+		f.expectWithin(followerCommitLimit, func() { f.put("key", 4) })
+	})
+}
+
+func TestFollowerRefusesASubscriptionWithAnUnknownRecoveryFence(t *testing.T) {
+	runFixture(t, indextest.Options{SiteRoundTrip: failoverRoundTrip}, func(f *fixture) {
+		f.split("z")
+		f.prepareRemoteLeader()
+		f.fenceOtherRange(1)
+		transport, rangeID := f.NewTransport(), f.listRanges()[0].Route.RangeId
+		for fencedIncarnation, expectedCount := range map[uint64]int64{1: 1, 2: 0} {
+			time.Sleep(indexpb.SubscriptionPeriod)
+			f.put("key", 2) // The client's own subscription must precede the one that replaces it.
+			var updateCount atomic.Int64
+			request := &indexpb.ResultSubscription{WriterId: uint64(f.clientID), RangeIds: []uint64{rangeID}, FencedIncarnation: fencedIncarnation}
+			indexpb.SubscribeToResultsMethod.Subscribe(transport, answeringFollowerID, rpc.LaneMetadata, request, indexpb.SubscriptionPeriod,
+				func(*indexpb.FollowerResults) { updateCount.Add(1) })
+			time.Sleep(5 * failoverRoundTrip)
+			f.put("key", 3)
+			if actual := updateCount.Load(); actual != expectedCount {
+				t.Errorf("the subscription with fenced incarnation %d got %d updates, expected %d", fencedIncarnation, actual, expectedCount)
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package correctness
 import (
 	"errors"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -207,6 +208,13 @@ func TestTombstonesEndWithTheLagOfTheLog(t *testing.T) {
 			t.Errorf("%d drives have a tombstone, expected 12", count)
 		}
 		f.setDrivesFull(false)
+		// A drive keeps its tombstones when it leaves the group, and the group's maintainer lists only the current drives.
+		for _, filesystem := range f.listDrives() {
+			requireNoError(t, filesystem.MakeDirectory(path.Dir(drive.TombstonePath(extentID))))
+			file, err := filesystem.Open(drive.TombstonePath(extentID), drivefs.ModeCreate)
+			requireNoError(t, err)
+			requireNoError(t, file.Close())
+		}
 		f.failReads()
 		time.Sleep(maxLostWrites)
 		laterExtentID := f.getExtentID(kept[0])

@@ -91,7 +91,7 @@ type collector struct {
 func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
-	s.expiredTombstones = map[uint32]map[tombstone]bool{}
+	s.expiredTombstones = map[uint32]maintenance.ExpiredTombstones{}
 	runner.Schedule("collect extents", c.collectGroups)
 	r := &repacker{collector: c, localQueue: rewrite.NewQueue()}
 	for range config.Rewriter.Limits.BatchCount {

@@ -23,11 +23,10 @@ const intervalsPerSweep = 30
 // rows of its group, so it also measures the extents whose erasure is due.
 type sweeper struct {
 	*collector
-	previousRound time.Time
-	quarantines   map[uint32]maintenance.FileQuarantine // By group.
-	erasures      map[uint32]*groupErasure
-	// expiredTombstones holds, by group, those that the last sweep has found while the recovery points were current.
-	expiredTombstones map[uint32]map[tombstone]bool
+	previousRound     time.Time
+	quarantines       map[uint32]maintenance.FileQuarantine // By group.
+	erasures          map[uint32]*groupErasure
+	expiredTombstones map[uint32]maintenance.ExpiredTombstones // By group.
 	// firstSweepMs is the cluster time of the first round with an erasure period.
 	firstSweepMs int64
 }
@@ -126,7 +125,9 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 		files.Err = drive.ErrUnavailable
 	}
 	s.reportErasure(groupID, rows, files)
-	return errors.Join(err, s.sweepTombstones(ctx, groupID, tombstones), s.measureDueExtents(ctx, rows))
+	var tombstoneErr error
+	s.expiredTombstones[groupID], tombstoneErr = s.expiredTombstones[groupID].Sweep(ctx, s.Table, s.config.Drives, tombstones)
+	return errors.Join(err, tombstoneErr, s.measureDueExtents(ctx, rows))
 }
 
 // sweepStrayFiles quarantines the files that control in two sites shows to have no row, and deletes them afterwards.
@@ -166,7 +167,7 @@ func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive
 
 // visitShardFiles visits the files of a group on those of its drives that answer, one drive at a time. It returns their tombstones.
 func (s *sweeper) visitShardFiles(ctx context.Context, groupID uint32, visit func(drive.Address, drive.ShardFile)) (
-	tombstones []tombstone, unlistedDriveIDs []uint64, _ error,
+	tombstones []maintenance.Tombstone, unlistedDriveIDs []uint64, _ error,
 ) {
 	clusterMap := s.Source.Map()
 	var failures []error
@@ -179,7 +180,7 @@ func (s *sweeper) visitShardFiles(ctx context.Context, groupID uint32, visit fun
 		files, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]drive.ShardFile, error) {
 			files, extentIDs, err := s.config.Drives.ListGroupFiles(ctx, address, groupID)
 			for _, extentID := range extentIDs {
-				tombstones = append(tombstones, tombstone{address, extentID})
+				tombstones = append(tombstones, maintenance.Tombstone{Address: address, ExtentID: extentID})
 			}
 			return files, err
 		})

@@ -41,6 +41,9 @@ type sweeper struct {
 	// fileStates holds what control last showed about those files.
 	fileStates map[drive.Shard]staleFileState
 	sweepCount int
+	// formerTombstones are those that the current sweep has found in groups that their drives have left. The collector lists only members.
+	formerTombstones  []maintenance.Tombstone
+	expiredTombstones maintenance.ExpiredTombstones
 }
 
 func waitForSweep(ctx context.Context) bool { return timing.Sleep(ctx, sweepInterval) }
@@ -53,6 +56,7 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	wasClean := s.cleanMemberships
 	s.cleanMemberships = map[membership]bool{}
 	s.staleFiles = map[drive.Shard]uint32{}
+	s.formerTombstones = nil
 	s.sweepCount++
 	maps.Copy(s.quarantine, s.config.QuarantineFile.LoadOnce(ctx))
 	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Map: clusterMap, Quarantine: s.quarantine}
@@ -70,6 +74,11 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 		if !errors.Is(err, drive.ErrUnavailable) && !errors.Is(err, cluster.ErrDeletionsSuspended) {
 			s.logFailure(ctx, "stale shard files could not be deleted", err, "path", local.Path)
 		}
+	}
+	var err error
+	s.expiredTombstones, err = s.expiredTombstones.Sweep(ctx, s.config.Table, s.drives, s.formerTombstones)
+	if !errors.Is(err, drive.ErrUnavailable) && !errors.Is(err, cluster.ErrDeletionsSuspended) {
+		s.logFailure(ctx, "expired tombstones could not be deleted", err)
 	}
 	isGone := func(shard drive.Shard) bool {
 		_, isStale := s.staleFiles[shard]
@@ -100,8 +109,13 @@ func (s *sweeper) sweepDrive(ctx context.Context, address drive.Address, wasClea
 			s.cleanMemberships[current] = true
 			continue
 		}
-		files, listErr := s.drives.ListShardFiles(ctx, address, groupID)
+		files, tombstoneExtentIDs, listErr := s.drives.ListGroupFiles(ctx, address, groupID)
 		err = errors.Join(err, listErr)
+		if !isMember {
+			for _, extentID := range tombstoneExtentIDs {
+				s.formerTombstones = append(s.formerTombstones, maintenance.Tombstone{Address: address, ExtentID: extentID})
+			}
+		}
 		files = selectStaleFiles(files, group, address.DriveID)
 		for batch := range slices.Chunk(files, cluster.MaxDeletionStateExtents) {
 			err = errors.Join(err, s.sweepFiles(ctx, address, groupID, batch))
