@@ -23,7 +23,11 @@ func TestExcessCommandsAreRefusedAndLeaveNoBacklog(t *testing.T) {
 		initialCount := c.sumMetric("proposed_commands_total")
 		var committedCount, failedCount atomic.Int64
 		command := []byte("key=" + strings.Repeat("v", commandBytes))
-		for range 1000 * secondCount {
+		maxBacklog := 0
+		for i := range 1000 * secondCount {
+			if i%100 == 0 {
+				maxBacklog = max(maxBacklog, c.sumMetric("proposed_commands_total")-initialCount-int(committedCount.Load()))
+			}
 			c.Host(1).SuppressLeaderTransfer()
 			c.Host(1).ProposeAsync(rootGroupID, command, func(_ any, err error) {
 				if err == nil {
@@ -38,6 +42,9 @@ func TestExcessCommandsAreRefusedAndLeaveNoBacklog(t *testing.T) {
 		requireWithin(t, 10*siteRoundTrip, func() { c.put("key", "b") })
 		requireEqual(t, "commands with another error", failedCount.Load(), 0)
 		requireEqual(t, "proposed commands", c.sumMetric("proposed_commands_total")-initialCount, int(committedCount.Load())+1)
+		if maxBacklog > 120 {
+			t.Errorf("the log has had %d uncommitted commands, expected at most 120", maxBacklog)
+		}
 		if actual := committedCount.Load(); actual < 80*secondCount {
 			t.Errorf("%d commands were committed, expected at least %d", actual, 80*secondCount)
 		}

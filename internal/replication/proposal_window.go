@@ -25,6 +25,9 @@ const (
 type proposalWindow struct {
 	// samples ascend by tick, and are at most one period old.
 	samples []appliedSample
+	// overloadEndTick is maxWindowPeriod after the last command that has exceeded Config.MaxProposalWait. Until then the group does not keep up,
+	// even if no proposal is late: the queue of a saturated link also raises the latencies that hasLateProposal compares with.
+	overloadEndTick uint64
 }
 
 // appliedSample has the log offset of the applied index at the first proposal of a tick.
@@ -53,7 +56,7 @@ func (t *requestTracker) isWindowFull() bool {
 		r.host.slowness.RecordBacklog(r.host.tickCount)
 		r.campaigner.holdDown.recordBacklog(r.host.tickCount)
 	}
-	if !t.hasLateProposal() && !r.campaigner.isHeldDown() {
+	if r.host.tickCount >= r.leader.window.overloadEndTick && !t.hasLateProposal() && !r.campaigner.isHeldDown() {
 		windowBytes *= burstFactor
 	}
 	return unappliedBytes >= windowBytes
@@ -93,6 +96,9 @@ func (t *requestTracker) expireWaitingCommands() {
 	count := 0
 	for count < len(t.queuedRequests) && time.Since(t.queuedRequests[count].queueTime) >= h.config.MaxProposalWait {
 		count++
+	}
+	if count > 0 {
+		t.replica.leader.window.overloadEndTick = h.tickCount + uint64(maxWindowPeriod/tickInterval)
 	}
 	failRequests(t.queuedRequests[:count], ErrOverloaded)
 	h.metrics.refusedCommands.Add(float64(count))
