@@ -19,6 +19,8 @@ type campaigner struct {
 	activeEndTick uint64
 	// isCampaignUrgent makes campaignTicks count round trips, until there is a leader or the group is idle.
 	isCampaignUrgent bool
+	// hasWithdrawn makes a pre-candidate ignore the pre-votes of its current campaign. See resolveRivalry.
+	hasWithdrawn bool
 	// lastLeaderTerm is the last term whose leader the replica knew, and lastLeaderNodeID is that leader.
 	lastLeaderTerm   uint64
 	lastLeaderNodeID uint32
@@ -117,7 +119,7 @@ func (c *campaigner) postponeCampaign() {
 
 func (c *campaigner) campaign() {
 	r := c.replica
-	r.successorNodeID = 0
+	r.successorNodeID, c.hasWithdrawn = 0, false
 	if !r.may(canCampaign) || r.descriptor.FindReplica(r.id).Role == pb.Role_ROLE_LEARNER {
 		r.probeMembers()
 	} else {
@@ -167,6 +169,9 @@ func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 	}
 	willRefuse := r.log.LastPosition().IsAheadOf(logstore.Position{Index: request.Index, Term: request.LogTerm})
 	hasWonPreVote := raftpb.MessageType(request.RaftType) == raftpb.MsgVote
+	if !hasWonPreVote && c.resolveRivalry(request) {
+		return
+	}
 	switch {
 	case c.isCampaignUrgent && (hasWonPreVote || !willRefuse):
 		c.postponeCampaign()
@@ -176,4 +181,16 @@ func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 	case !willRefuse && c.campaignTicks <= retryTicks:
 		c.postponeCampaign()
 	}
+}
+
+// resolveRivalry decides between two urgent campaigns for one term whose pre-vote requests have crossed, and reports whether the
+// local one prevails. Raft lets both pass the pre-vote and split the votes. The longer log prevails, and then the lower replica ID.
+func (c *campaigner) resolveRivalry(preVote *pb.Message) (prevails bool) {
+	r := c.replica
+	if !c.isCampaignUrgent || r.role != raft.StatePreCandidate || preVote.Term != r.hardState.Term+1 || c.hasWithdrawn {
+		return false
+	}
+	order := r.log.LastPosition().Compare(logstore.Position{Index: preVote.Index, Term: preVote.LogTerm})
+	c.hasWithdrawn = order < 0 || order == 0 && r.id > preVote.FromReplicaId
+	return !c.hasWithdrawn
 }

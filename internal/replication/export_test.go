@@ -34,3 +34,15 @@ func (h *Host) DelayDelegations(wait func(ctx context.Context)) {
 		return h.snapshots.handleDelegation(ctx, request)
 	})
 }
+
+// FailOver makes the replica abandon its leader as if that were unresponsive. If campaigns is set, it ignores its rank.
+func (h *Host) FailOver(groupID uint64, campaigns bool) {
+	h.inbox.postTask(func() {
+		c := &h.replicaTable.byGroupID[groupID].campaigner
+		c.forgetLeader()
+		c.expediteCampaign()
+		if c.postponeCampaign(); campaigns {
+			c.campaign()
+		}
+	})
+}

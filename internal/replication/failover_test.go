@@ -149,3 +149,21 @@ func TestRestartedSiteDoesNotSuspectADistantLeader(t *testing.T) {
 		requireEqual(t, "periods of slowness", c.sumMetric("slow_periods_total"), 0)
 	})
 }
+
+// Five voters remain, so a candidate needs the vote of its rival.
+func TestSimultaneousCampaignsSplitNoVotes(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(2, 4, 7)
+		c.writeFor(2 * time.Second)
+		time.Sleep(5 * siteRoundTrip) // All logs have the same length.
+		c.Network.Pause(1)
+		for _, nodeID := range []uint32{3, 5, 6, 8, 9} {
+			c.Host(nodeID).FailOver(rootGroupID, nodeID == 5 || nodeID == 6)
+		}
+		requireWithin(t, 3*siteRoundTrip, func() {
+			for c.FindLeader(rootGroupID) <= 1 {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	})
+}

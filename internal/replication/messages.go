@@ -257,6 +257,9 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		r.campaigner.transferTerm = message.Term + 1
 		isSteady = false
 	case raftpb.MsgPreVoteResp:
+		if r.campaigner.hasWithdrawn && !message.Reject {
+			return
+		}
 		isSteady = false
 	default:
 		return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // The followers' links carry 100 commands per second, and the leader is offered 1,000.
@@ -81,35 +82,35 @@ func (c *testCluster) measureFailover() (oldLeaderID uint32, duration time.Durat
 	return oldLeaderID, time.Since(startTime)
 }
 
+// checkFourFailovers pauses each leader after leadershipDuration. absentCount bounds the former leaders that are down at a failure.
+func checkFourFailovers(t *testing.T, absentCount int, leadershipDuration time.Duration) {
+	const maxDuration = 450 * time.Millisecond
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.startProposals()
+		time.Sleep(time.Second)
+		var pausedIDs []uint32
+		for i := range 4 {
+			oldLeaderID, duration := c.measureFailover()
+			if duration > maxDuration {
+				t.Errorf("failover %d took %v, expected at most %v", i+1, duration, maxDuration)
+			}
+			if pausedIDs = append(pausedIDs, oldLeaderID); len(pausedIDs) > absentCount {
+				c.Network.Resume(pausedIDs[0])
+				pausedIDs = pausedIDs[1:]
+			}
+			time.Sleep(leadershipDuration)
+		}
+	})
+}
+
 func TestFourthFailoverInFiveSecondsIsNotHeldDown(t *testing.T) {
-	for name, scenario := range map[string]struct {
-		// absentCount bounds the former leaders that are down at a failure.
-		absentCount                     int
-		leadershipDuration, maxDuration time.Duration
-	}{
-		"leader has worked": {0, 800 * time.Millisecond, 450 * time.Millisecond},
-		// With only five voters, an election can need further attempts. A failover that is held down takes over a second.
-		"predecessor is silent": {3, 200 * time.Millisecond, 950 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-				c.startProposals()
-				time.Sleep(time.Second)
-				var pausedIDs []uint32
-				for i := range 4 {
-					oldLeaderID, duration := c.measureFailover()
-					if duration > scenario.maxDuration {
-						t.Errorf("failover %d took %v, expected at most %v", i+1, duration, scenario.maxDuration)
-					}
-					if pausedIDs = append(pausedIDs, oldLeaderID); len(pausedIDs) > scenario.absentCount {
-						c.Network.Resume(pausedIDs[0])
-						pausedIDs = pausedIDs[1:]
-					}
-					time.Sleep(scenario.leadershipDuration)
-				}
-			})
-		})
-	}
+	t.Run("leader has worked", func(t *testing.T) { checkFourFailovers(t, 0, 800*time.Millisecond) })
+	t.Run("predecessor is silent", func(t *testing.T) { checkFourFailovers(t, 3, 200*time.Millisecond) })
+}
+
+func TestFourthFailoverOfANewLeaderIsNotHeldDown(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `failover 4 took (1(\.\d+)?s|9\d\d(\.\d+)?ms)`, IsIntermittent: true})
+	checkFourFailovers(t, 0, 300*time.Millisecond)
 }
 
 // A range that splits, moves to another cell and is balanced there has several leaders within seconds.
