@@ -22,6 +22,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A constant commit latency was taken for an overload](bug-constant-commit-latency-was-an-overload.md)
 - [The overload of a distant range did not end](bug-overload-of-a-distant-range-did-not-end.md)
 - [Planned transfers delayed a failover](bug-planned-transfers-delayed-a-failover.md)
+- [Simultaneous campaigns split the votes](bug-simultaneous-campaigns-split-the-votes.md)
 - [An overloaded leader reopened its burst window](bug-overload-reopened-the-burst-window.md)
 - [The API tests failed when the machine was starved of CPU](bug-api-tests-failed-on-a-starved-machine.md)
 - [The audit was silent about extents that have a row but no files](bug-audit-silent-about-undecodable-extents.md)

@@ -38,8 +38,8 @@ After three real failovers or hand-offs in 5 s, a fourth failure still took abou
 | **Or its predecessor is still silent** | A saturated link empties once its store no longer leads. This covers leaders that die in quick succession. |
 
 In virtual time, 800 failovers had a median of 211 ms and a p99 of 380. The slowest four were fourth failovers 200 ms after the third, and took 460 to 700 ms. Without any hold-down, 2 of 100 such runs took 630 and 650 ms,
-so the cause is elsewhere: presumably further attempts of an election for which only five voters are ready. The links of `TestOverloadOfTheLeadersLinkEnds` carried 259 to 267 PUT/s, against 259 to 266 before.
-A leader that fails within half a second of its first requests, after its predecessor has returned, is still replaced only after 1.1 s.
+so the cause was elsewhere: [split votes](bug-simultaneous-campaigns-split-the-votes.md). The links of `TestOverloadOfTheLeadersLinkEnds` carried 259 to 267 PUT/s, against 259 to 266 before.
+A leader that fails within half a second of its first requests, after its predecessor has returned, is still replaced only after 1.1 s. Nothing before its silence distinguishes it from a leader whose link is saturated, which is what the hold-down is for. `TestFourthFailoverOfANewLeaderIsNotHeldDown` is expected to fail: 100 of 100 runs took 1.0 to 1.2 s.
 
 ## Test
 
