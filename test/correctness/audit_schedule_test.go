@@ -136,6 +136,51 @@ func TestRepeatedAuditReadsOnlyTheRangesWithoutACleanResult(t *testing.T) {
 	})
 }
 
+// hookedControl calls beforeChange before the change that starts an audit, and before the one that ends it.
+type hookedControl struct {
+	audit.Control
+	beforeChange func()
+}
+
+func (c hookedControl) ModifyHeader(ctx context.Context, modify func(*clusterpb.Header)) error {
+	c.beforeChange()
+	return c.Control.ModifyHeader(context.WithoutCancel(ctx), modify)
+}
+
+func TestOlderCleanResultHidesNoDanglingEntry(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1, Settings: map[string]string{"audit_period": "3s", "collection_interval": "1s"}})
+		first := f.Node(0)
+		f.putObjects(0, "n", 1)
+		// The periodic audit records the entry.
+		addDanglingEntry := func(key string) {
+			requireNoError(t, f.putDanglingRow(key))
+			time.Sleep(8 * time.Second)
+		}
+		coordinator := audit.Coordinator{Transport: first.Transport, Index: first.Index, Control: interruptedControl{first.Control}}
+		if _, err := coordinator.RunAll(t.Context(), first.Control.Now()); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the error of the audit is %v, expected %v", err, context.Canceled)
+		}
+		addDanglingEntry("a")
+		if report, err := callAdmin(f, 1, adminapi.ListDamaged, adminapi.Empty{}); err != nil || len(report.Objects) != 1 {
+			t.Errorf("after an interrupted audit, the damaged objects are %+v, %v; expected the key \"a\"", report, err)
+		}
+
+		f.requireSuccess(http.MethodDelete, "a", "")
+		callCount := 0
+		coordinator.Control = hookedControl{first.Control, func() {
+			if callCount++; callCount == 2 {
+				addDanglingEntry("b")
+			}
+		}}
+		report, err := coordinator.RunAll(t.Context(), first.Control.Now())
+		if count := first.Control.Map().CountDanglingEntries(); err != nil || report.DanglingCount != 0 || count != 1 {
+			t.Errorf("the audit returned %+v, %v and left %d dangling entries; expected a clean report, and the entry that was found later", report, err, count)
+		}
+	})
+}
+
 func TestAuditOfARecoveryListsMoreEntriesThanALeaderReturns(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -47,11 +47,14 @@ type Coordinator struct {
 	Control   Control
 }
 
-// RunAll audits the whole index, and records the result. It continues a call that was interrupted within maxRequestAge before now.
+// RunAll audits the whole index, and records the result. It continues a call that was interrupted within maxRequestAge before
+// now, unless another audit has changed the header's dangling entries since: a clean result can be older than those.
 func (c Coordinator) RunAll(ctx context.Context, now time.Time) (Report, error) {
 	var requestedMs int64
 	var auditID uint64
+	var startHeader *clusterpb.Header // Only its dangling entries are set.
 	err := modifyHeader(ctx, c.Control, func(header *clusterpb.Header) {
+		startHeader = (&clusterpb.Header{DanglingEntries: header.DanglingEntries}).CloneVT()
 		if !c.Control.Map().Supports(release.RangeJobs) {
 			return
 		}
@@ -59,7 +62,8 @@ func (c Coordinator) RunAll(ctx context.Context, now time.Time) (Report, error) 
 			header.AuditRequestedMs = now.UnixMilli()
 		}
 		requestedMs = header.AuditRequestedMs
-		auditID = computeDigest(nil, uint64(requestedMs), header.RecoveryIncarnation, header.ForkVersion)
+		encodedEntries, _ := startHeader.MarshalVT() // It cannot fail for this message.
+		auditID = computeDigest(encodedEntries, uint64(requestedMs), header.RecoveryIncarnation, header.ForkVersion)
 	})
 	if err != nil {
 		return Report{}, fmt.Errorf("record the start of the audit: %w", err)
@@ -69,7 +73,13 @@ func (c Coordinator) RunAll(ctx context.Context, now time.Time) (Report, error) 
 		return report, err
 	}
 	return report, modifyHeader(ctx, c.Control, func(header *clusterpb.Header) {
-		report.replaceCounts(header)
+		if report.DanglingCount > 0 {
+			report.replaceCounts(header)
+		} else { // An entry that another audit has recorded meanwhile can be newer than the result of its range.
+			header.DanglingEntries = slices.DeleteFunc(header.DanglingEntries, func(entries *clusterpb.DanglingEntries) bool {
+				return slices.ContainsFunc(startHeader.DanglingEntries, entries.EqualVT)
+			})
+		}
 		if header.AuditRequestedMs == requestedMs {
 			header.AuditRequestedMs = 0
 		}
