@@ -59,6 +59,11 @@ func (r deletedRow) describeVersion() UndeletedObject {
 	return outcome
 }
 
+// getCurrentSinceMs returns when object entered the object row. A restored or promoted version keeps its modification time.
+func getCurrentSinceMs(object *indexpb.Object) int64 {
+	return max(object.ModifiedMs, object.RestoredMs)
+}
+
 func listVersionSpans(keys *backuppb.KeySpan) []replication.Span {
 	return rangestate.ListVersionSpans(indexkey.Span{Start: keys.Start, End: keys.End})
 }
@@ -80,7 +85,7 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 	var rows []deletedRow
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		row, err := decodeDeletedRow(iterator.Value())
-		if row.original != nil && row.original.ModifiedMs <= row.object.ModifiedMs && row.object.ModifiedMs < since.UnixMilli() {
+		if row.original != nil && row.original.ModifiedMs <= row.object.ModifiedMs && getCurrentSinceMs(row.object) < since.UnixMilli() {
 			row.original = nil // It was overwritten before since, in a gap of the log.
 		}
 		// A version also follows the original in the object row when a deletion makes it current again.

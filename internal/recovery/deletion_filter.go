@@ -99,7 +99,7 @@ func (h *history) markRewrittenRows(span replication.Span) error {
 				first = object
 			}
 			_, isObjectRow := rangestate.ParseVersionRowKey(rowKey)
-			isRewritten = isObjectRow && (object.ModifiedMs >= h.filter.sinceMs || object.VersionId != first.VersionId)
+			isRewritten = isObjectRow && (getCurrentSinceMs(object) >= h.filter.sinceMs || object.VersionId != first.VersionId)
 		}
 		if !isRewritten {
 			return nil

@@ -132,6 +132,24 @@ func TestUndeleteRestoresTheObjectOfItsTimeFromADeletedBucket(t *testing.T) {
 	})
 }
 
+// A restored version keeps its modification time, which precedes the time to restore.
+func TestUndeleteRestoresTheObjectThatARestoredVersionReplaced(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture, firstSince time.Time) {
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.deleteURLs(f.putVersions("photo", "restored")...)
+		time.Sleep(2 * time.Second)
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		f.requireUndeleted(recovery.UndeleteRequest{Since: firstSince, Overwrites: true}, "photo")
+		f.requireBody("photo", "restored")
+		f.deleteURLs("photo")
+		if outcomes, gaps, err := f.undeleteSince(since); err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].OmittedWriteAt.IsZero() {
+			f.t.Errorf("undelete gave %+v, the gaps %q and the error %v, expected one object with an omitted write", outcomes, gaps, err)
+		}
+		f.requireBody("photo", "original")
+	})
+}
+
 // The log lacks an overwrite that precedes the time to restore, so its last value before that time is outdated.
 func TestUndeleteAfterAnOverwriteInAnEarlierGap(t *testing.T) {
 	runAfterUndeleteTime(t, func(f *fixture, _ time.Time) {
