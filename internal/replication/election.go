@@ -151,7 +151,7 @@ func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
 	}
 	switch {
 	case r.leader != nil:
-		r.resynchronizeFollower(request.FromReplicaId)
+		r.resynchronizeFollower(request.FromReplicaId, false)
 		return
 	case request.Term <= r.hardState.Term:
 		return

@@ -40,6 +40,8 @@ type followerState struct {
 	matchIndex uint64
 	// commitIndex is the follower's last report, or 0 if it must be contacted.
 	commitIndex uint64
+	// hasAnswered is set if the follower has reported a commit index since its store last returned, and since it last campaigned.
+	hasAnswered bool
 	isCaughtUp  bool
 	// needsCatchUp is set if the next entry for a live follower is no longer in memory.
 	needsCatchUp      bool
@@ -174,10 +176,12 @@ func (l *leaderState) sendHeartbeat(replicaID uint64) {
 	r.send(replicaID, heartbeat)
 }
 
-// resynchronizeFollower contacts a replica that may have lost track of the leader, if this one leads.
-func (r *replica) resynchronizeFollower(replicaID uint64) {
+// resynchronizeFollower contacts a replica that may have lost track of the leader, if this one leads. A probe is no
+// evidence against the follower: any campaign of another member causes one.
+func (r *replica) resynchronizeFollower(replicaID uint64, isProbe bool) {
 	if r.leader != nil && r.descriptor.FindReplica(replicaID) != nil {
-		r.leader.getFollower(replicaID).commitIndex = 0
+		follower := r.leader.getFollower(replicaID)
+		follower.commitIndex, follower.hasAnswered = 0, follower.hasAnswered && isProbe
 		r.leader.sendHeartbeat(replicaID)
 		r.wake()
 	}

@@ -168,7 +168,7 @@ func (r *replica) handleMessage(message *pb.Message) {
 		}
 	case pb.MessageKind_KIND_PROBE:
 		r.campaigner.recordReportedPosition(message)
-		r.resynchronizeFollower(message.FromReplicaId)
+		r.resynchronizeFollower(message.FromReplicaId, true)
 	case pb.MessageKind_KIND_POSITION_REQUEST:
 		r.quorumReads.handlePositionRequest(message)
 	case pb.MessageKind_KIND_POSITION_RESPONSE:
@@ -242,7 +242,8 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 			if !r.history.checkFollowerCommit(message) {
 				return
 			}
-			r.leader.getFollower(message.FromReplicaId).commitIndex = message.Commit
+			follower := r.leader.getFollower(message.FromReplicaId)
+			follower.commitIndex, follower.hasAnswered = message.Commit, message.Commit > 0
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.campaigner.prepareForVoteRequest(message)

@@ -294,7 +294,7 @@ func (r *replica) handlePeerReturn(nodeID uint32) {
 		case !r.may(canVote):
 			r.voter.pollMember(member)
 		case r.leader != nil:
-			r.resynchronizeFollower(member.ReplicaId)
+			r.resynchronizeFollower(member.ReplicaId, false)
 		case r.leaderID == 0:
 			r.campaigner.campaignTicks = min(r.campaigner.campaignTicks, r.campaigner.computeCampaignDelay(retryTicks))
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})

@@ -85,7 +85,7 @@ func (l *leaderState) isFollowerCurrent(member *pb.Replica) bool {
 	if !r.host.peerTable.isMemberLive(member) || follower.isRegressed || r.snapshots.isSnapshotPending(member.ReplicaId) {
 		return false
 	}
-	return follower.commitIndex > 0 && follower.matchIndex > 0 && l.isNearLogEnd(follower.matchIndex)
+	return follower.hasAnswered && follower.matchIndex > 0 && l.isNearLogEnd(follower.matchIndex)
 }
 
 func aggregateReplicaSets(replicas []replicaEvidence, request *pb.ReportRequest) []*pb.ReplicaSetReport {

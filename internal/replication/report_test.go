@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,26 @@ func TestReportOmitsSilentFollowerAndWakesNothing(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		requireEqual(t, "message count", c.sumMetric("sent_messages_total"), messageCount)
+	})
+}
+
+// The site without a leader campaigns, and each campaign makes the followers of the third site probe the leader.
+func TestReportCountsFollowersThatProbeTheLeader(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.put("key", "a")
+		c.Network.Partition(listSiteNodes(0), listSiteNodes(1))
+		time.Sleep(3 * time.Second)
+		for range 1000 {
+			time.Sleep(siteRoundTrip / 2)
+			report, err := c.Host(1).Report(&pb.ReportRequest{})
+			if err != nil || len(report.ReplicaSets) != 1 {
+				t.Fatalf("the report is %v, with error %v", report, err)
+			}
+			for _, member := range report.ReplicaSets[0].Members {
+				requireEqual(t, "IsCaughtUp", member.IsCaughtUp, !slices.Contains(listSiteNodes(1), member.NodeId))
+			}
+		}
 	})
 }
 
