@@ -3,6 +3,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -41,6 +42,8 @@ type Dependencies struct {
 	Registerer prometheus.Registerer
 	// JobFailures may be nil.
 	JobFailures *JobFailures
+	// MinFailureDuration, unless it is zero, replaces minReportedFailureDuration.
+	MinFailureDuration time.Duration
 }
 
 // Runner runs the jobs of one node.
@@ -68,7 +71,7 @@ func (r *Runner) NewCounter(name, help string) prometheus.Counter {
 // Schedule runs job once per collection interval, but never before the cluster time is known. Health reports a job
 // that keeps failing.
 func (r *Runner) Schedule(task string, job func(context.Context) error) {
-	job = r.JobFailures.monitorFailures(task, minReportedFailureDuration, job)
+	job = r.JobFailures.monitorFailures(task, cmp.Or(r.MinFailureDuration, minReportedFailureDuration), job)
 	RepeatEachInterval(r.workers, r.Source, func(ctx context.Context) {
 		if !r.Clock.IsTimeKnown() {
 			return

@@ -87,6 +87,7 @@ func (f *fixture) runJob(duration time.Duration) {
 	for _, nodeID := range f.ListNodeIDs() {
 		runner := maintenance.NewRunner(maintenance.Dependencies{
 			Source: f.Source, Index: f.client, Clock: &offsetClock{}, Logger: slog.New(slog.DiscardHandler), JobFailures: &f.failures,
+			MinFailureDuration: 5 * time.Second,
 		})
 		defer runner.Close()
 		Store{Runner: runner, GetHost: f.Server(nodeID).Host}.Start(Job{Task: fmt.Sprint("test ", nodeID), NewPlanner: func(time.Time) Planner {
@@ -152,7 +153,6 @@ func TestFailingAndHungPassesAreReportedAndStopNoOther(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, release.RangeJobs)
-			f.Source.ModifyHeader(func(header *clusterpb.Header) { header.Settings.CollectionIntervalMs = time.Minute.Milliseconds() })
 			f.dueMs = time.Now().Add(-PassDeadline).UnixMilli()
 			var passCount atomic.Int32
 			f.runPass = func(ctx context.Context, startKey string) error {
@@ -163,8 +163,8 @@ func TestFailingAndHungPassesAreReportedAndStopNoOther(t *testing.T) {
 				return nil
 			}
 			reported := make(chan string)
-			time.AfterFunc(8*time.Minute, func() { reported <- strings.Join(f.failures.List(), "; ") })
-			f.runJob(8*time.Minute + time.Second)
+			time.AfterFunc(10*time.Second, func() { reported <- strings.Join(f.failures.List(), "; ") })
+			f.runJob(11 * time.Second)
 			if actual := <-reported; !strings.Contains(actual, expected) || passCount.Load() != rangeCount-1 {
 				t.Errorf("the failures are %q after %d passes, expected %q after %d", actual, passCount.Load(), expected, rangeCount-1)
 			}
