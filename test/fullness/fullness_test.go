@@ -5,6 +5,7 @@
 package fullness
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log"
@@ -22,6 +23,7 @@ import (
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/test/fixture"
 )
 
@@ -183,6 +185,40 @@ func (c *testCluster) checkReadsAndDelete() {
 	}
 }
 
+// checkExpiry requires that a new lifecycle rule deletes the acknowledged objects whose keys start with "1", and no other.
+func (c *testCluster) checkExpiry() {
+	c.t.Helper()
+	_, err := adminapi.ChangeSettings.Call(c.t.Context(), c.admin, adminapi.Settings{Values: map[string]string{"collection_interval": "1s"}})
+	c.requireSuccess(err)
+	const rules = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><Prefix>1</Prefix></Filter>" +
+		"<Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>"
+	url := c.Endpoints[0] + "/" + c.Bucket + "?lifecycle"
+	sendRequest := func(method, body string) {
+		request, err := http.NewRequestWithContext(c.t.Context(), method, url, strings.NewReader(body))
+		c.requireSuccess(err)
+		c.requireSuccess(sigv4.NewSigner(c.AccessKey, c.SecretKey, c.Region).Sign(request, fmt.Sprintf("%x", sha256.Sum256([]byte(body))), time.Now()))
+		response, err := http.DefaultClient.Do(request)
+		c.requireSuccess(err)
+		c.requireSuccess(response.Body.Close())
+		if response.StatusCode/100 != 2 {
+			c.t.Fatalf("%s %s: status %d, expected a success", method, url, response.StatusCode)
+		}
+	}
+	sendRequest(http.MethodPut, rules)
+	for index := range c.isAcknowledged {
+		if key := fmt.Sprint(index); strings.HasPrefix(key, "1") {
+			c.isAcknowledged[index] = false
+			c.waitUntil(func() error {
+				if response := c.s3.Head(key); response.Status != http.StatusNotFound {
+					return fmt.Errorf("HEAD %s: %+v, expected that it has expired", key, response)
+				}
+				return nil
+			})
+		}
+	}
+	sendRequest(http.MethodDelete, "")
+}
+
 func TestFullDataDrives(t *testing.T) {
 	c := startCluster(t)
 	c.requireSuccess(c.putObject())
@@ -204,6 +240,7 @@ func TestFullDataDrives(t *testing.T) {
 	fillNodes(c.Nodes[1:])
 	c.waitForRefusal("drives_full")
 	c.waitForFinding("INDEX_FULL")
+	c.checkExpiry()
 	c.checkReadsAndDelete()
 
 	for _, freeSpace := range freeSpaceFunctions {
@@ -240,6 +277,7 @@ func TestFullIndexDrives(t *testing.T) {
 	fillNodes(false)
 	c.waitForRefusal("index_full")
 	c.waitForFinding("DRIVE_FULL")
+	c.checkExpiry()
 	c.checkReadsAndDelete()
 
 	for _, freeSpace := range freeSpaceFunctions {
