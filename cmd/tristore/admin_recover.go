@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -26,6 +27,10 @@ const maxPrintedUnindexed = 20
 
 // runWithRecoveryClient connects with the admin certificate. Progress goes to the standard error.
 func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*recovery.Client) error) error {
+	// Without a limit, the heap grows to twice the manifests and links of a large index.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(computeHeapLimit(config.DefaultMemoryLimit)))
+	}
 	cluster, err := config.Load(f.configPath)
 	if err != nil {
 		return fmt.Errorf("--config: %w", err)
