@@ -107,6 +107,9 @@ The README lists those that are still [open](../README.md#known-issues).
 - [HAProxy answered requests for the key _ready](bug-haproxy-answers-key-ready.md)
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
+- [Health briefly lost three voters behind a failed link](bug-health-dropped-voters-that-probe.md)
+- [A resumed audit hid dangling entries](bug-resumed-audit-hid-dangling-entries.md)
+- [Undelete took a restored version for the object of its time](bug-undelete-took-a-restored-version-for-the-original.md)
 - [Health hid a stalled change log while control was unavailable](bug-health-hid-stalled-log-without-control.md)
 - [Health reports an outage for leaders behind a failed link](bug-health-misses-leaders-behind-a-failed-link.md)
 - [A cluster that was created with `hold_cluster_version` wrote no recovery point](bug-held-version-disables-recovery-points.md)
