@@ -52,6 +52,7 @@ Its search also read the log of the 820,000 writes just before. No run compared 
 
 - `undelete` still decodes the whole retained log, about eight days of writes, at some 20 µs of CPU per link. That follows the traffic, and not the index.
 - A real `undelete` holds the manifests twice, and the list of shard files. By estimate that is 0.9 GB of heap at 100 billion objects, and the command's soft limit is 847 MiB, which only makes it collect earlier.
+  In the benchmark of the search, that limit lowered the peak RSS from 1,571 to 923 MiB, and raised the time from 84 to 104 s (one run each, side by side on busy cores).
 - Nothing holds the quarantine while `undelete` runs.
 
 ## Control's snapshot and the purge of a store
