@@ -210,3 +210,17 @@ The guess was wrong: [bug-status-stated-a-lower-bound-as-fact.md](bug-status-sta
 | µs of CPU per PUT | 7,628; 7,361; 7,429 | 7,768; 6,014; 5,697 |
 
 The commit has 78 to 83% of the slow time. At this low rate, shorter stripes and more hedges nearly triple the shard syncs and double the shard reads.
+
+## Range jobs and the search of undelete
+
+| Check | Result |
+| --- | --- |
+| Two rolling upgrades from 0.4.0 on nine processes, with 785 random draws of a write, a tagging or a deletion on 200 keys each, half of them versioned, and then `undelete` back to a time under 0.4.0 | 146 deleted keys, 42 of them overwritten first. Each had the object of a model, and no gap was reported. |
+| Three lifecycle rules in those runs, put with three, seven and nine nodes upgraded | No other object expired. With mixed releases, 1 to 4 of 10 keys had not expired after 7 s, as the changelog allows. The last rule expired all. |
+| A new rule with full data drives, and with full index drives | It is applied; `test/fullness` now checks that. |
+| Restored versions around `--time` | [One bug](bug-undelete-took-a-restored-version-for-the-original.md) |
+| Reused results of an audit | [One bug](bug-resumed-audit-hid-dangling-entries.md) |
+| The intermittent test of a failed link | [One bug](bug-health-dropped-voters-that-probe.md); it then passed 50 runs on busy cores. |
+
+Only read, without a find: the merged links and gaps of `undelete`; the audit's ID across splits and recoveries; a deposed leader, old rules, Object Lock and clock steps in a
+pass; and the summaries of manifests, which keep every field and extent ID that retention uses. Deleting the current version by its ID makes `undelete` read a chunk that it does not need.
