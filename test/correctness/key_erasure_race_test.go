@@ -254,7 +254,6 @@ func TestRecoveryFindsTheCopiesOfTwoRepackers(t *testing.T) {
 	runKeyErasureTestWithPauses(t, options, func(t *testing.T, f *keyErasureFixture, hook *pauseHook) {
 		f.putPhotos(199, 10_000)
 		inputIDs := f.listReferencedExtents()
-		time.Sleep(maxLostWrites)
 		f.failIndexArchives()
 		first := hook.requestPause(repack.PointBeforeAllocate)
 		f.changeSetting("repack_age", "1s")

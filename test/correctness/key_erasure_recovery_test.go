@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -40,13 +41,18 @@ func TestErasedObjectStaysErasedAfterAKeyRotationAndARecovery(t *testing.T) {
 	})
 }
 
-// failIndexArchives makes every write to the log and to the checkpoints of the index fail.
+// failIndexArchives makes every write to the log of the index fail, and thereby its checkpoints. Those of control succeed.
 func (f *fixture) failIndexArchives() {
+	// A node avoids the drives on which its writes fail, also for the log of control.
+	indexLeader, _ := f.findLeader(node.IndexStoreDirectory)
+	voters := f.listReplicaHolders(node.ControlStoreDirectory)
+	f.ensureLeader(voters[slices.IndexFunc(voters, func(nodeIndex int) bool { return nodeIndex != indexLeader })], node.ControlStoreDirectory)
+	time.Sleep(maxLostWrites)
 	for _, filesystem := range f.listDrives() {
 		filesystem.InjectErrors(func(operation drivefs.Operation, name string) error {
 			extentText, _, _ := strings.Cut(path.Base(name), ".")
 			extentID, _ := strconv.ParseUint(extentText, 16, 64)
-			if kind := cluster.GetExtentKind(extentID); operation == drivefs.OperationWrite && (kind == cluster.IndexLogExtent || kind == cluster.CheckpointExtent) {
+			if operation == drivefs.OperationWrite && cluster.GetExtentKind(extentID) == cluster.IndexLogExtent {
 				return syscall.EMFILE
 			}
 			return nil
@@ -92,7 +98,6 @@ func TestSecondErasureKeepsTheDoubtAboutAnEarlierName(t *testing.T) {
 		f.putPhotos(9, photoSize)
 		f.repackRecords()
 		firstTableID, content := f.waitForNameTable().Id, f.contents[erasedPhotoKey]
-		time.Sleep(maxLostWrites)
 		f.failIndexArchives()
 		f.deleteErasedObjects()
 		f.startErasure()
@@ -103,6 +108,9 @@ func TestSecondErasureKeepsTheDoubtAboutAnEarlierName(t *testing.T) {
 		f.releaseHold()
 		output, err := f.Node(0).Control.GetExtent(t.Context(), f.outputID)
 		requireNoError(t, err)
+		if !hasReplacedNameTable(output) {
+			t.Fatalf("the recovered output has the row {%v}, expected its second name table", output)
+		}
 		f.requireSuccess(http.MethodDelete, "kept/0", "")
 		delete(f.contents, "kept/0")
 		f.startErasure()
@@ -209,6 +217,9 @@ func TestUndeleteRestoresAnObjectWhoseNameTableIsReplaced(t *testing.T) {
 		requireNoError(t, err)
 		f.contents[erasedPhotoKey] = content
 		f.requireContents(1)
+		if f.getExtentID(erasedPhotoKey) == f.outputID {
+			t.Fatal("the restored row refers to the record whose name is erased, expected a copy")
+		}
 
 		f.changeSetting("quarantine_period", "2s")
 		f.deleteErasedObjects() // Its data key also decrypts the record that stays in the output.
