@@ -38,7 +38,14 @@ A heartbeat and its answer have 10 more bytes. Quarantines and lifecycle rules k
 `TestShortStepOfTheClusterTimeEndsNoRetention`, `TestRepeatedRestartsWithSmallStepsEndNoRetention`, and `TestSmallStepsAndFailoversNeitherEndNorExtendARetention`, in which the
 retention ends within 300 ms of its true time after three steps and failovers.
 
+## A retention that begins during a step
+
+A random test made 12 steps in each of 12 runs, from an hour back to two days ahead, in one to three sites, with restarts, partitions, pauses and resets. No retention from before the steps ended early.
+Of about 120 that began among them, one ended 0.57 s early. The cause was found by reading, and the run was not repeated exactly: a gateway can get the map with a step before its own time follows.
+It then dated the retention from the history's record, and so omitted the age of that record. It now also adds its lag behind the record, up to two minutes.
+
 ## What remains
 
 A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error, unless the time is corrected first. That breaks no promise: no step shortens that retention, and the cluster has no other source of the date.
 The time of the request's signature was rejected as one, because every client with a slow clock would be refused after its date. A jump of the leader's monotonic clock by under 2 s counts until the next heartbeats.
+A step of less than twice the age of the record, about a second, can still shorten a retention that begins at that moment by that age.

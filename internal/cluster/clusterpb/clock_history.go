@@ -50,7 +50,9 @@ func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
 // BoundOffsetMs returns at most the difference between timeMs, a recent cluster time, and the measured time.
 // Unlike MeasuredOffsetMs, it is also valid if h has a step forward that timeMs precedes, or lacks a step back.
 func (h *ClockHistory) BoundOffsetMs(timeMs int64) int64 {
-	return min(h.GetMeasuredOffsetMs(), timeMs-h.GetMeasuredMs())
+	// The step is lagMs plus the unknown age of h. The second term covers that age, unless it exceeds half of the step.
+	lagMs := max(h.GetMeasuredMs()+h.GetMeasuredOffsetMs()-timeMs, 0)
+	return h.GetMeasuredOffsetMs() - lagMs - min(lagMs, MaxUnrecordedTime.Milliseconds())
 }
 
 // computeElapsedMs returns the elapsed time at now. A step that h lacks can make now too high.

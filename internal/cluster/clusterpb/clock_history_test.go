@@ -34,3 +34,15 @@ func TestStepsEndNoPeriodEarlyAndDelayNoneForever(t *testing.T) {
 		}
 	}
 }
+
+// The history was recorded 600 ms ago, after a step of 50 s.
+func TestOffsetBoundHoldsForATimeThatPrecedesTheRecordedStep(t *testing.T) {
+	const recordedMs, ageMs, stepMs = 1_000_000, 600, 50_000
+	history := &ClockHistory{MeasuredMs: recordedMs, MeasuredOffsetMs: stepMs}
+	if offsetMs := history.BoundOffsetMs(recordedMs + ageMs); offsetMs > 0 || offsetMs < -stepMs {
+		t.Errorf("the bound for the time before the step is %d ms, expected from %d to 0 ms", offsetMs, -stepMs)
+	}
+	if offsetMs := history.BoundOffsetMs(recordedMs + ageMs + stepMs); offsetMs != stepMs {
+		t.Errorf("the bound for the time after the step is %d ms, expected %d ms", offsetMs, stepMs)
+	}
+}
