@@ -18,6 +18,7 @@ import (
 )
 
 func TestErasureOfOnePercentOfTheObjectsRewritesNoPhoto(t *testing.T) {
+	skipUnlessAllErasureTests(t)
 	var stripeCount, tableCount, searchCount atomic.Int64
 	options := makeKeyErasureOptions()
 	counters := map[fault.Point]*atomic.Int64{repack.PointAfterStripe: &stripeCount, repack.PointAfterNameTable: &tableCount, gc.PointBeforeSearch: &searchCount}

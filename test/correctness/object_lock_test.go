@@ -200,12 +200,12 @@ func TestSmallStepsAndFailoversNeitherEndNorExtendARetention(t *testing.T) {
 func TestRetentionThatBeginsAfterAStepKeepsItsDateOnceTheTimeIsCorrected(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const step = time.Minute
+		const step = 15 * time.Second
 		f, restartNodes := newFixtureWithRestarts(t)
 		f.enableObjectLock(1)
 		restartNodes(step)
 		f.requireClusterTime(step, 3*time.Second)
-		until := time.Now().Add(step + 20*time.Second)
+		until := time.Now().Add(step + 10*time.Second)
 		versionPath := f.putRetainedVersion(until)
 		restartNodes(0)
 		f.resetTime()
