@@ -319,3 +319,28 @@ func TestErasureCoversATableWhoseOutputHasOnlyClearText(t *testing.T) {
 		f.requireContents(1)
 	})
 }
+
+// The output and both of its tables are written without a site, and are encoded again after its return.
+func TestErasureReplacesANameTableOfASiteOutage(t *testing.T) {
+	skipUnlessAllErasureTests(t)
+	runKeyErasureTest(t, makeKeyErasureOptions(), func(t *testing.T, f *keyErasureFixture) {
+		f.Crash(f.ListSite(2)...)
+		time.Sleep(20 * time.Second)
+		f.putPhotos(19, photoSize)
+		for number := range 20 {
+			key := fmt.Sprint("garbage/", number)
+			f.requireSuccess(http.MethodPut, key, string(generateRandomContent(2*photoSize)))
+			f.requireSuccess(http.MethodDelete, key, "")
+		}
+		f.waitForRelocation(f.getExtentID(erasedPhotoKey))
+		f.deleteErasedObjects()
+		f.startErasure()
+		f.waitForOutput(hasReplacedNameTable)
+		f.Start(f.ListSite(2)...)
+		f.requireErasure()
+		f.WaitUntil(func() error { time.Sleep(time.Second); return f.checkFilesDeleted(f.outputID) })
+		f.Crash(f.ListSite(1)...)
+		time.Sleep(10 * time.Second)
+		f.requireContents(2)
+	})
+}
