@@ -126,8 +126,16 @@ func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout for
 	if _, err := r.checkExtentExists(ctx, extentID); err != nil {
 		return err
 	}
-	err := r.recoverSegments(ctx, extentID, layout, layout.FindSegments(offset, length), func(windows []format.BlockWindow) error {
+	segments := layout.FindSegments(offset, length)
+	consumeWindows := func(windows []format.BlockWindow) error {
 		return consume(&format.PayloadCursor{Layout: layout, Windows: windows, Offset: offset})
+	}
+	err := r.recoverSegments(ctx, extentID, layout, segments, consumeWindows)
+	err = r.retryDuringStall(ctx, extentID, layout.Geometry, err, func() error {
+		if err := r.readSegments(ctx, extentID, layout.Geometry, segments, consumeWindows); err == nil || ctx.Err() != nil {
+			return err
+		}
+		return r.recoverSegments(ctx, extentID, layout, segments, consumeWindows)
 	})
 	if err == nil {
 		return nil
