@@ -316,6 +316,7 @@ const (
 	minBulkRecordSize        = writer.MinBulkRecordSize
 	chunksPerWrite           = 4
 	absenceConfirmationDelay = 2 * time.Second
+	maxSealWait              = 7 * time.Second
 	headerReadAheadBlocks    = 2
 	preferredGroupCount      = 2
 	maxWastedHedges          = 16

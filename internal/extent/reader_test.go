@@ -144,6 +144,18 @@ func TestMissingShardFileIsDecodedAndReported(t *testing.T) {
 	})
 }
 
+func TestMissingShardFileOfAnOpenExtentIsReported(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeRecords(f.startWriter(writerConfig{}), 300_000)[0]
+		extentID := record.Locator.ExtentId
+		time.Sleep(time.Second) // Every slot has its unit.
+		extenttest.RequireNoError(t, f.FindNode(extentID, 7).Memory.Remove(drive.ShardFilePath(extentID, 7)))
+		f.requireReadable(f.startReader(readerConfig{}), record)
+		time.Sleep(absenceConfirmationDelay + maxSealWait + time.Second)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(extentID).MissingSlots(), erasure.SlotSetOf(7))
+	})
+}
+
 func TestStragglerIsNotReportedAsDamage(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer, reader := f.startWriter(writerConfig{}), f.startReader(readerConfig{Dependencies: f.addClientNode(1001)})
@@ -151,7 +163,7 @@ func TestStragglerIsNotReportedAsDamage(t *testing.T) {
 		record := f.writeRecords(writer, 100)[0]
 		f.requireReadable(reader, record)
 		f.Network.Heal()
-		time.Sleep(2 * absenceConfirmationDelay)
+		time.Sleep(2*absenceConfirmationDelay + maxSealWait)
 		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSet{})
 	})
 }
