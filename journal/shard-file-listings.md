@@ -11,7 +11,7 @@ The maintainer also held all 144 listings of a group at once: 4.6 million entrie
 ## Decision
 
 Each drive keeps the lengths of its files in a table of 16 bytes per file, which is 4 MB at 256,000 files. A listing reads the directory's names, and the inodes of three kinds of file:
-new ones, those that have or had a writer since the last listing, and 256 others in rotation. Beyond 512 inodes it waits for the scheduler before every 16. A listing that times out keeps what it has read.
+new ones, those that have or had a writer since the last listing, and 256 others in rotation. Beyond 256 inodes of the first two kinds it waits for the scheduler before every 16. A listing that times out keeps what it has read.
 
 The sweep reads the rows first, and compares one drive at a time. The inventory keeps only the lengths that differ from the rows, and has at most 256,000 files in flight.
 
@@ -33,5 +33,8 @@ The sweep reads the rows first, and compares one drive at a time. The inventory 
 
 - A file that is shortened outside the process is found after a rotation: about 8 hours at 8,000 files, and 2 days at 32,000. Reads and the scrub find it as before, and a deleted file shows in the next listing.
   Groups of at most 256 files are read completely, as before. A rollback of a drive restarts its process, and with it the table.
+- Until then, health and the guards count that shard as intact, as they do with a corrupt block before its scrub.
+- The first version rechecked 256 consecutive files, so the truncation of many files also took a whole rotation to show. The rechecked files are now spread over the group,
+  and one that has changed makes the listing read every inode. The next listing thus finds a run of 32 changed files among 8,000, and 1% at random with a probability of 92%.
 - The first pass after a start still reads every inode, now in the repair class.
 - No real hard disk with a cold cache was measured.

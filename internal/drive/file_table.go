@@ -13,10 +13,10 @@ import (
 
 const (
 	// Each listing reads the lengths of recheckedFileCount known files again, in rotation, to find those that were changed
-	// outside this process. A group with fewer files is thus read completely.
+	// outside this process. A group with fewer files is thus read completely, and so is one in which a recheck finds a change.
 	recheckedFileCount = 256
-	// Beyond maxUnscheduledFileCount lengths, a listing waits for the scheduler before each batch of scheduledFileCount.
-	maxUnscheduledFileCount = 2 * recheckedFileCount
+	// Beyond maxUnscheduledFileCount unknown lengths, a listing waits for the scheduler before each batch of scheduledFileCount.
+	maxUnscheduledFileCount = 256
 	scheduledFileCount      = 16
 
 	unknownBlockCount = math.MaxUint32
@@ -75,6 +75,9 @@ func (d *drive) listShardFiles(ctx context.Context, groupID uint32) (*drivepb.Sh
 		return nil, err
 	}
 	list := &drivepb.ShardFileList{TombstoneExtentIds: table.replaceEntries(groupID, names)}
+	if err := d.recheckLengths(table); err != nil {
+		return nil, err
+	}
 	if err := d.readUnknownLengths(ctx, table); err != nil {
 		return nil, err
 	}
@@ -109,7 +112,7 @@ func (d *drive) forgetModifiedLengths(table *fileTable, groupID uint32) {
 	}
 }
 
-// replaceEntries makes the table hold the shard files among names, and forgets the lengths that are due for a recheck.
+// replaceEntries makes the table hold the shard files among names.
 func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExtentIDs []uint64) {
 	entries := make([]fileEntry, 0, len(names))
 	for _, name := range names {
@@ -124,12 +127,40 @@ func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExt
 		}
 	}
 	slices.SortFunc(entries, compareFileEntries)
-	for range min(recheckedFileCount, len(entries)) {
-		t.recheckIndex = (t.recheckIndex + 1) % len(entries)
-		entries[t.recheckIndex].blockCount = unknownBlockCount
-	}
 	t.entries = entries
 	return tombstoneExtentIDs
+}
+
+// recheckLengths forgets all lengths of table if a file has changed outside this process, because such a fault rarely affects one file.
+// The files of one listing are spread over the table, so that it meets any long run of changed ones.
+func (d *drive) recheckLengths(table *fileTable) error {
+	stride := max((len(table.entries)+recheckedFileCount-1)/recheckedFileCount, 1)
+	table.recheckIndex = (table.recheckIndex + 1) % stride
+	for index := table.recheckIndex; index < len(table.entries); index += stride {
+		entry := &table.entries[index]
+		knownCount := entry.blockCount
+		if knownCount == unknownBlockCount {
+			continue
+		}
+		entry.blockCount = unknownBlockCount
+		if err := d.readLengths([]*fileEntry{entry}); err != nil {
+			return err
+		}
+		if entry.blockCount != knownCount && !d.isModified(table, fileKey{extentID: entry.extentID, slot: int(entry.slot)}) {
+			for index := range table.entries {
+				table.entries[index].blockCount = unknownBlockCount
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// isModified reports whether this process may have modified the file of key since forgetModifiedLengths.
+func (d *drive) isModified(table *fileTable, key fileKey) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return table.modifiedKeys[key] || d.writers[key] != nil
 }
 
 // readUnknownLengths leaves the length of a file unknown if it was deleted meanwhile.

@@ -67,15 +67,18 @@ func TestListingOfALargeGroupReadsFewInodesAndFindsEveryChange(t *testing.T) {
 			return len(slices.DeleteFunc(files, func(file drive.ShardFile) bool { return file.BlockCount == 2 }))
 		}
 
-		// The first pass over the inodes takes 80 s.
-		for attempt := 0; ; attempt++ {
-			if _, err := listFiles(); err == nil {
-				break
-			} else if attempt == 5 {
-				t.Fatal(err)
+		// A pass over all inodes takes 80 s.
+		listWithRetries := func() {
+			for attempt := 0; ; attempt++ {
+				if _, err := listFiles(); err == nil {
+					break
+				} else if attempt == 5 {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Second)
 			}
-			time.Sleep(time.Second)
 		}
+		listWithRetries()
 
 		trimFile := func(sequence uint64) {
 			if err := drives.Client.Trim(t.Context(), drive.Shard{Address: address, ExtentID: cluster.ExtentID(1, sequence)}, 1); err != nil {
@@ -94,11 +97,19 @@ func TestListingOfALargeGroupReadsFewInodesAndFindsEveryChange(t *testing.T) {
 		}
 
 		setFileLength(t, node.Memory, 5, 1)
-		for range listedFileCount / 256 {
-			countShortFiles(listedFileCount - 1)
+		for range listedFileCount/256 + 1 {
+			listWithRetries()
 		}
 		if count := countShortFiles(listedFileCount - 1); count != 4 {
 			t.Errorf("the listing after a rotation has %d short files, expected 4", count)
+		}
+
+		for sequence := range uint64(40) {
+			setFileLength(t, node.Memory, 4000+sequence, 1)
+		}
+		listWithRetries()
+		if count := countShortFiles(listedFileCount - 1); count != 44 {
+			t.Errorf("the listing after the truncation of 40 consecutive files has %d short files, expected 44", count)
 		}
 	})
 }
