@@ -97,11 +97,12 @@ func TestRebuildProceedsDuringSiteOutageAtZeroMargin(t *testing.T) {
 		stored := f.writeExtent(1, true, 500_000, 4000)
 		f.replaceSlots(1, 0, 1, 3, 4, 6, 9, 2)
 		f.cutOffSite(2)
+		firstSite := erasure.SlotSite(planTask(f.Source.Map(), f.getRow(stored), 0).slot)
 		f.requireRestored(stored, erasure.SlotSetOf(2))
 		// Each of the six shards takes one sum, and those outside the site of the first are sent back.
-		shardBytes := len(stored.shards[0])
-		if written, interSite := f.sumBytes(); written != 6*shardBytes || interSite != 8*shardBytes && interSite != 10*shardBytes {
-			f.Errorf("%d bytes written and %d between sites, expected 6 and either 8 or 10 shards of %d", written, interSite, shardBytes)
+		shardBytes, transferCount := len(stored.shards[0]), 6+erasure.SlotSetOf(0, 1, 3, 4, 6, 9).OutsideSite(firstSite).Count()
+		if written, interSite := f.sumBytes(); written != 6*shardBytes || interSite != transferCount*shardBytes {
+			f.Errorf("%d bytes written and %d between sites, expected 6 and %d shards of %d", written, interSite, transferCount, shardBytes)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -113,6 +114,28 @@ func TestWrongSourceIsNotPropagatedToSecondaryShard(t *testing.T) {
 		f.cutOffSite(2)
 		f.requireRestored(stored, erasure.SlotSet{})
 	})
+}
+
+// The node of slot computes a partial sum, is a source, or holds one of the missing shards.
+func TestSharedDecodeOfBothSitesSurvivesAWrongSourceAndAnUnreachableNode(t *testing.T) {
+	for slot := range erasure.AllSlots(24).OutsideSite(2).All() {
+		runWithCluster(t, 24, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, slices.Repeat([]int{4_000_000}, 5)...)
+			f.falsifyBlock(stored, 3, stored.stripes[4].StripeBlock+2)
+			f.replaceSlots(1, 0, 4)
+			f.cutOffSite(2)
+			resume := f.pauseAt(PointAfterWrite)
+			f.Network.Isolate(f.FindNode(stored.Id, slot).ID)
+			time.AfterFunc(time.Minute, f.Network.Heal)
+			resume()
+			f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+			for _, rebuilt := range []int{0, 4} {
+				if !bytes.Equal(f.readShard(f.FindNode(stored.Id, rebuilt), stored, rebuilt), stored.shards[rebuilt]) {
+					f.Errorf("without the node of slot %d, slot %d differs from what the writer wrote", slot, rebuilt)
+				}
+			}
+		})
+	}
 }
 
 func TestExistingFileIsNotRewrittenAsSecondaryShard(t *testing.T) {
