@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/test/harness"
 )
 
@@ -138,4 +139,31 @@ func countDriveBytes(filesystem *drivefs.Memory) (recoveryBytes, otherBytes int6
 		}
 	}
 	return recoveryBytes, otherBytes
+}
+
+// All nodes compact at once, into a reserve that holds a fraction of their outputs.
+func TestCompactionByAllNodesFreesAFullCluster(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		photos := f.putPhotos(240, 100_000)
+		f.waitUntilCollected()
+		initialBytes := f.countShardBytes()
+		capacity := initialBytes / 12 * 100 / 96
+		f.setObjectCapacity(capacity)
+		time.Sleep(2 * drive.CheckInterval)
+		f.setObjectCapacity(capacity)
+		requireError(t, f.putThrough(f.store(), "refused", photos["photo0"]), flow.ErrDrivesFull)
+		for index := 1; index < 240; index += 2 {
+			key := fmt.Sprint("photo", index)
+			f.deleteObject(key)
+			delete(photos, key)
+		}
+		f.WaitUntil(func() error {
+			f.setObjectCapacity(capacity)
+			if shardBytes := f.countShardBytes(); shardBytes > initialBytes*2/3 {
+				return fmt.Errorf("the drives hold %d bytes, and held %d", shardBytes, initialBytes)
+			}
+			return f.putThrough(f.store(), "accepted", photos["photo0"])
+		})
+		f.requireContents(photos)
+	}, "extent_max_bytes=2MiB", "quarantine_period=6s")
 }

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,10 +85,7 @@ func TestBacklogOfOneGatewayIsRewrittenByMostNodes(t *testing.T) {
 		})
 		photos := f.putPhotos(300, 100_000)
 		f.waitUntilCollected()
-		inputIDs := map[uint64]bool{}
-		for key := range photos {
-			inputIDs[f.getFirstLocator(key).ExtentId] = true
-		}
+		inputIDs := f.findExtentIDs(photos)
 		f.changeHeader(func(header *clusterpb.Header) { header.Settings.RepackAgeMs = 1 })
 		for inputID := range inputIDs {
 			f.waitUntilDeleted(inputID)
@@ -99,4 +97,60 @@ func TestBacklogOfOneGatewayIsRewrittenByMostNodes(t *testing.T) {
 			t.Errorf("the outputs of %d inputs by node are %v, expected at least 9 nodes", len(inputIDs), outputCounts)
 		}
 	}, "extent_max_bytes=1MiB")
+}
+
+func TestRunningRewritesKeepTheirLeasesInAControlFailover(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		var mutex sync.Mutex
+		var workerIndexes []int
+		listWorkers := func() []int {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return slices.Clone(workerIndexes)
+		}
+		resumed := make(chan struct{})
+		f.setHook(func(ctx context.Context, nodeIndex int, point fault.Point) {
+			if point == repack.PointAfterSeal {
+				mutex.Lock()
+				workerIndexes = append(workerIndexes, nodeIndex)
+				mutex.Unlock()
+				select {
+				case <-resumed:
+				case <-ctx.Done():
+				}
+			}
+		})
+		photos := f.putPhotos(30, 100_000)
+		f.waitUntilCollected()
+		inputIDs := f.findExtentIDs(photos)
+		f.changeHeader(func(header *clusterpb.Header) { header.Settings.RepackAgeMs = 1 })
+		time.Sleep(20 * time.Second)
+		workers, leaderIndex := listWorkers(), f.findControlLeader()
+		expectedCount := len(workers)
+		if slices.Contains(workers, leaderIndex) {
+			expectedCount++ // Another node takes its batch.
+		}
+		f.Kill(leaderIndex)
+		time.Sleep(2 * time.Second)
+		f.Start(leaderIndex)
+		f.WaitUntilReady()
+		time.Sleep(30 * time.Second)
+		if actual := listWorkers(); len(workers) < 2 || len(actual) != expectedCount {
+			t.Errorf("the nodes %v had outputs before the failover of node %d and %v after it, expected %d outputs", workers, leaderIndex, actual, expectedCount)
+		}
+		close(resumed)
+		for inputID := range inputIDs {
+			f.waitUntilDeleted(inputID)
+		}
+		f.requireContents(photos)
+		f.requireNoDanglingEntry()
+	}, "extent_max_bytes=1MiB")
+}
+
+func (f *fixture) findExtentIDs(objects map[string][]byte) map[uint64]bool {
+	extentIDs := map[uint64]bool{}
+	for key := range objects {
+		extentIDs[f.getFirstLocator(key).ExtentId] = true
+	}
+	return extentIDs
 }
