@@ -1,7 +1,7 @@
 # The queue of rewrites
 
 **Decision.** The control leader leases batches of due extents to any idle storage node. The reasons share the bytes by the rates that their deadlines need.
-A node runs two batches, and reads the next stripe while it writes one. This replaces the maintainer's loop of [repacking.md](repacking.md).
+A node runs one batch, and reads the next stripe while it writes one. This replaces the maintainer's loop of [repacking.md](repacking.md).
 
 ## Problem
 
@@ -33,7 +33,7 @@ At cluster version 5, each node runs the same queue over the groups that it main
 | Highest of a node | 1.5 times its equal part of that |
 
 The first version had no highest rate. 1,000 nodes at 8 MB/s would have relocated 50,000 photos per second, six hours into the peak, on an index that also serves 40,000 PUT/s.
-`TestThousandNodesShareABacklogEvenly` runs the queue for 1,002 modelled nodes:
+A model of 1,002 nodes with two batches each gave these shares. `TestNodesShareABacklogEvenly` is a quarter of it, with one batch each, and gives 1.47.
 
 | Version | The busiest node's share, times the mean |
 | --- | --- |
@@ -63,14 +63,29 @@ The next runs have `-duration 20s -extent-size 48MiB` and the highest rates. Two
 | And two batches | 2.9; 1.7 and 3.6; 1.6 | 4.3; 1.6 and 3.9; 1.6 |
 
 The gain that these runs show is that of the distribution. **They show none for the pipeline, and a loss for the second batch.** An output had one or two stripes, the backlog was two batches
-per node, so the first nodes took it all, and the processors were the limit. Both need a run with full outputs on an idle machine. The links would allow 33 MB/s: a byte is read, written as 1.71 and read back.
+per node, so the first nodes took it all, and the processors were the limit. The links would allow 33 MB/s: a byte is read, written as 1.71 and read back.
 
 Extrapolated from the slowest run to 1,002 nodes, 4 PB take 12 days of a cycle of 24.5, and need 6 Gbit/s between the sites in each direction for the cycle. That holds while extents become due evenly.
 If all are due at once, as after `erase start`, those 12 days exceed the 3.5 that the period leaves. A day at 10,000 PUT/s is packed in one day, at the highest rate of four cells, and one at 40,000 in 3.5.
+
+## Large outputs
+
+One node compacts outputs of 224 MB of photos in 84+60, on otherwise idle hard disks, with 20 ms between sites. The figures are MB/s in virtual time, from one run each.
+They cover the copy, the seal and the verification, and omit the scan of the input and the relocations. The link is the sum of both directions, and the roofline is that divided by 3.71.
+
+| Link, MB/s | Neither | Pipeline | Two batches | Both | Roofline |
+| --- | --- | --- | --- | --- | --- |
+| 60, the remainder of a busy link | 15.1 | 15.4 | 16.0 | 16.0 | 16.2 |
+| 250, or 1 Gbit/s | 53.8 | 58.5 | 65.0 | 66.3 | 67.4 |
+| 2,500, or 10 Gbit/s | 183 | 253 | 305 | 387 | 674 |
+
+The pipeline stays: it gains 2%, 9% and 38%, and takes no work from other nodes. **The second batch was removed** (commit d801ea52 has it). It gains 4%, 13% and 53% for a node that works alone,
+but the queue limits a node to 2.4 MB/s among 1,002, or to 50 MB/s among 12, unless a deadline needs more. One batch exceeds that wherever the link permits it. With a small backlog,
+the second batch also let the first nodes take the work of the others, which was the loss on real processes.
 
 ## Limits
 
 - The highest rate counts bytes. Objects of 10 KB cost the index 16 times as much, up to 1,000 relocations per second for each batch.
 - Drives have no minimum rate beyond the tenth of their time that repacking always gets.
 - Maintainers still measure the extents of their own groups, and choose the reasons.
-- No run had more than 12 nodes, or outputs of the full size.
+- No run of real processes had more than 12 nodes, or outputs of the full size.

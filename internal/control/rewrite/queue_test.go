@@ -240,19 +240,20 @@ func (h workerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (*workerHeap) Push(any)            { panic("the number of workers is constant") }
 func (*workerHeap) Pop() any            { panic("the number of workers is constant") }
 
-// One hour of a day at 10,000 PUT/s are due at once, in groups of unequal size. Each node has two jobs, with 2 to 4 MB/s each.
-func TestThousandNodesShareABacklogEvenly(t *testing.T) {
-	const nodeCount, groupCount, extentCount = 1002, 500, 5500
+// This is one of the four cells of 1,002 nodes. One hour of a day at 10,000 PUT/s is due at once, in groups of unequal size.
+// Each node rewrites 4 to 8 MB/s.
+func TestNodesShareABacklogEvenly(t *testing.T) {
+	const nodeCount, groupCount, extentCount = 252, 125, 1375
 	runWithQueue(t, nodeCount, groupCount, func(f *fixture) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range extentCount {
 			f.addExtents(1+random.Uint32N(1+random.Uint32N(groupCount)), pack, 1)
 		}
-		f.view.Map.Cells = map[uint32]*clusterpb.Cell{1: {}, 2: {}, 3: {}, 4: {}}
+		f.view.Map.Cells = map[uint32]*clusterpb.Cell{1: {}}
 		settings, startTime := f.view.Map.Settings(), time.Now()
 		var workers workerHeap
-		for index := range uint32(2 * nodeCount) {
-			workers = append(workers, &worker{nodeID: 1 + index/2, nextTime: startTime.Add(time.Duration(random.Int64N(int64(time.Minute))))})
+		for index := range uint32(nodeCount) {
+			workers = append(workers, &worker{nodeID: 1 + index, nextTime: startTime.Add(time.Duration(random.Int64N(int64(time.Minute))))})
 		}
 		heap.Init(&workers)
 		batchCounts := make([]int, nodeCount+1)
@@ -267,7 +268,7 @@ func TestThousandNodesShareABacklogEvenly(t *testing.T) {
 			if next.lease != nil {
 				f.queue.RenewLeases(next.nodeID, []uint64{next.lease.Inputs[0].Id}, settings)
 			} else if lease := f.leaseBatch(next.nodeID); len(lease.Inputs) > 0 {
-				next.lease, next.endTime = lease, time.Now().Add(time.Duration(extentBytes/(2e6+2e6*random.Float64()))*time.Second)
+				next.lease, next.endTime = lease, time.Now().Add(time.Duration(extentBytes/(4e6+4e6*random.Float64()))*time.Second)
 			} else {
 				next.nextTime = time.Now().Add(cluster.Duration(settings.CollectionIntervalMs))
 				continue
@@ -277,7 +278,7 @@ func TestThousandNodesShareABacklogEvenly(t *testing.T) {
 		share, duration := float64(slices.Max(batchCounts))*nodeCount/extentCount, time.Since(startTime)
 		t.Logf("the busiest node has %.2f times the mean share; the backlog took %v, and the queue read %d rows", share, duration, f.listedRowCount)
 		if share > 2 || duration < time.Hour || duration > 75*time.Minute {
-			t.Error("expected at most twice the mean share, and one hour at the rate of four cells")
+			t.Error("expected at most twice the mean share, and one hour at the rate of one cell")
 		}
 	})
 }

@@ -94,9 +94,7 @@ func Start(runner *maintenance.Runner, config Config) {
 	s.expiredTombstones = map[uint32]maintenance.ExpiredTombstones{}
 	runner.Schedule("collect extents", c.collectGroups)
 	r := &repacker{collector: c, localQueue: rewrite.NewQueue()}
-	for range config.Rewriter.Limits.BatchCount {
-		runner.Schedule("repack extents", r.rewriteDueBatches)
-	}
+	runner.Schedule("repack extents", r.rewriteDueBatches)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
 	runner.Schedule("search the index for unrecoverable extents", (&indexSearcher{collector: c}).collectUnrecoverable)
 }

@@ -23,7 +23,7 @@ import (
 // concurrentMeasurements is the number of emptied inputs that are measured at once.
 const concurrentMeasurements = 4
 
-// repacker leases batches of due extents, finds their referenced records, and has them rewritten. It is safe for concurrent use.
+// repacker leases batches of due extents, finds their referenced records, and has them rewritten.
 type repacker struct {
 	*collector
 	// localQueue holds the groups that the node maintains, until the cluster supports release.RewriteLeases.

@@ -8,19 +8,10 @@ const maxPlanBytes = 48 << 20
 type Limits struct {
 	payloadBytes int // Of one stripe.
 	planBytes    int
-	// BatchCount batches are rewritten at once, so that one reads or relocates while another writes.
-	BatchCount int
 }
 
-// memoryPerBatch is the memory limit that affords one batch with stripes of the full size.
-const memoryPerBatch = 512 << 20
-
-// maxBatchCount batches were measured on links of 1 Gbit/s (journal/rewrite-queue.md).
-const maxBatchCount = 2
-
-// ComputeLimits gives the stripes of all batches a quarter of memoryLimit, and a plan a sixteenth. A batch takes about four times
+// ComputeLimits gives the stripes of a rewrite a quarter of memoryLimit, and its plan a sixteenth. A rewrite takes about four times
 // the payload of a stripe: the records of the next one, and units of at most twice their size, in buffers with up to 25% of unused capacity.
 func ComputeLimits(memoryLimit int64) Limits {
-	batchCount := min(max(memoryLimit/memoryPerBatch, 1), maxBatchCount)
-	return Limits{payloadBytes: int(memoryLimit / batchCount / 4 / 4), planBytes: int(min(memoryLimit/16, maxPlanBytes)), BatchCount: int(batchCount)}
+	return Limits{payloadBytes: int(memoryLimit / 4 / 4), planBytes: int(min(memoryLimit/16, maxPlanBytes))}
 }
