@@ -7,6 +7,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
+// maxUrgentInputCount spreads a backlog of small extents over the nodes, because each input costs several round trips to scan and
+// to collect, whatever its size. The small outputs are merged later.
+const maxUrgentInputCount = 32
+
 // batch is the inputs whose records share an output.
 type batch struct {
 	// reason is COMPACT, REENCODE, ERASE or PACK. A batch of the last kind also takes inputs with the reason MERGE.
@@ -48,11 +52,13 @@ func selectBatch(reason clusterpb.RepackReason, rows []*clusterpb.Extent, output
 		byReason[row.RepackReason] = append(byReason[row.RepackReason], row)
 	}
 	selected := batch{reason: reason}
-	selected.addUntilFull(byReason[selected.reason], outputBytes)
-	if selected.reason != clusterpb.RepackReason_PACK {
+	due := byReason[reason]
+	if reason != clusterpb.RepackReason_PACK {
+		selected.addUntilFull(due[:min(len(due), maxUrgentInputCount)], outputBytes)
 		return selected
 	}
 
+	selected.addUntilFull(due, outputBytes)
 	packCount := len(selected.inputs)
 	small := byReason[clusterpb.RepackReason_MERGE]
 	slices.SortStableFunc(small, func(a, b *clusterpb.Extent) int { return cmp.Compare(countLiveBytes(a), countLiveBytes(b)) })

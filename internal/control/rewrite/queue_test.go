@@ -137,6 +137,22 @@ func TestExpiredLeaseGoesToAnotherNodeWithASmallerOutput(t *testing.T) {
 	})
 }
 
+// A long outage at a low rate leaves such extents.
+func TestBacklogOfSmallExtentsIsSharedByTheNodes(t *testing.T) {
+	const nodeCount = 30
+	runWithQueue(t, nodeCount, 1, func(f *fixture) {
+		f.addExtents(1, clusterpb.RepackReason_REENCODE, 1000)
+		for _, row := range f.rows[1] {
+			row.RecordBytes = 100_000
+		}
+		for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
+			if inputCount := len(f.leaseBatch(nodeID).Inputs); inputCount != maxUrgentInputCount {
+				t.Fatalf("node %d gets %d inputs, expected %d", nodeID, inputCount, maxUrgentInputCount)
+			}
+		}
+	})
+}
+
 func TestNewLeaderKeepsRunningBatches(t *testing.T) {
 	runWithQueue(t, width, 1, func(f *fixture) {
 		f.addExtents(1, compact, 1)
