@@ -224,3 +224,17 @@ The commit has 78 to 83% of the slow time. At this low rate, shorter stripes and
 
 Only read, without a find: the merged links and gaps of `undelete`; the audit's ID across splits and recoveries; a deposed leader, old rules, Object Lock and clock steps in a
 pass; and the summaries of manifests, which keep every field and extent ID that retention uses. Deleting the current version by its ID makes `undelete` read a chunk that it does not need.
+## Rewrites, listings and repair in an outage
+
+Checked in virtual time, apart from the [long outage](working-without-a-site.md). No check lost an object or gave a wrong answer.
+
+| Check | Result |
+| --- | --- |
+| A GET just after a partition | It was [refused](bug-read-refused-after-partition.md), and now waits. |
+| All nodes compact a cluster that is 96% full | PUTs are accepted again. |
+| Control's leader restarts while batches hold leases | No running batch is granted again. |
+| A shard file of an open extent is deleted | A read reports it within 10 s. That delay had made `TestStragglerIsNotReportedAsDamage` end before any report was possible. It now waits long enough. |
+| Files of a large group are truncated | Health counts them as intact until a listing finds them, which is now [sooner for many](shard-file-listings.md). |
+| The decode of both live sites, with a wrong source and each of 16 nodes cut off in turn | The shards are right. Release 0.4.0 was only read: it accepts secondary slots of any site, and verifies their units. |
+| The changed `TestRebuildProceedsDuringSiteOutageAtZeroMargin` | It accepted two byte counts, and now computes the one that applies. |
+| The changed `TestRebuildTimeCountsSharedSourceReadsOnce` | It is as strict. The model ignores that one decode yields at most six shards, so it is too optimistic for a group that lacks more. |

@@ -79,3 +79,11 @@ Run B had the full topology: 3 x 14 machines with nine drives, 84+60 and four ce
 Deleted objects left after 91 s, added machines reached half of the mean fill after 58 s, and `maintenance` approved all 32 machines within 14 s each, with six live voters.
 The busiest cell **missed** its limit of 40% by less than a point, in a peak of only 10 s. No PUT failed in the 75 days of the outage, but the latency objective was **missed** on many.
 The return saturated the four cores: 14 of 103 PUTs failed in its first 10 s, and 460 extents still awaited re-encoding after 190 s. The run was ended there, so **its history was not checked**.
+
+Run C repeated B with the queue of rewrites and `-day 10s`, on 12 cores of a machine with a load average of 100 to 300. All 12,473 PUTs and 5,185 GETs succeeded. The busiest cell took 28% of the peak,
+deleted objects left after 97 s, added machines reached half of the mean fill after 34 s, and `maintenance` approved 32 machines within 12 s each, with six live voters. Latency was **missed** in 11 of 18 minutes.
+
+Convergence was **missed** too: five minutes after the return, 1,053 extents of 106 MB in all still awaited re-encoding, and the count did not fall. The goroutine profiles showed one of 46 nodes at work.
+A batch was bounded only by bytes, so one node had leased the whole backlog, and scanned its inputs one at a time before it wrote anything. Control's leader also changed four times in that period.
+With `extent_max_bytes=1MiB`, and that node paused until its lease expired, the count fell from 934 to 297 in 73 s. An urgent batch now has at most 32 inputs, which only `TestBacklogOfSmallExtentsIsSharedByTheNodes` has checked.
+The run was ended after 20 minutes, so **its history was not checked** either. The scenario now also checks the history before the outage ends.

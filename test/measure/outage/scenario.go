@@ -45,7 +45,7 @@ type scenario struct {
 func (s *scenario) run(ctx context.Context) error {
 	s.admin = s.NewAdminClient()
 	for _, step := range []func(context.Context) error{
-		s.preload, s.stopSite, s.runPeakDay, s.checkErasure, s.destroyHardware, s.addMachines, s.patchMachines, s.runRemainingDays, s.endOutage, s.checkLatency,
+		s.preload, s.stopSite, s.runPeakDay, s.checkErasure, s.destroyHardware, s.addMachines, s.patchMachines, s.runRemainingDays, s.checkOutageHistory, s.endOutage, s.checkLatency,
 	} {
 		if err := step(ctx); err != nil {
 			return errors.Join(append(s.missedTargets, err)...)
@@ -156,6 +156,11 @@ func (s *scenario) runRemainingDays(ctx context.Context) error {
 	status, err := adminapi.GetStatus.Call(ctx, s.admin, adminapi.Empty{})
 	log.Printf("after %d days, the findings are %+v", s.elapsedDays, status.Findings)
 	return err
+}
+
+func (s *scenario) checkOutageHistory(ctx context.Context) error {
+	s.reportTarget(s.readBack(ctx, "site1", "site2"), "the history of the outage is correct, and every key is readable without the site")
+	return nil
 }
 
 func (s *scenario) checkLatency(context.Context) error {
