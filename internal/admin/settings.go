@@ -31,14 +31,8 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
-		if err := checkPolicySupport(m); err != nil && header.Settings.AllowAnonymousReads {
+		if err := checkSettingVersions(m, header.Settings); err != nil {
 			return nil, err
-		}
-		if !m.Supports(release.Feeds) && header.Settings.FeedRetentionMs != m.Settings().FeedRetentionMs {
-			return nil, fmt.Errorf("%w: feed_retention needs cluster version %d, and the cluster is at %d", errRefused, release.Feeds, m.ClusterVersion())
-		}
-		if !m.Supports(release.NodeWitnesses) && header.Settings.PermanentWitnesses {
-			return nil, fmt.Errorf("%w: permanent_witnesses needs cluster version %d, and the cluster is at %d", errRefused, release.NodeWitnesses, m.ClusterVersion())
 		}
 		withdrawsRights = withdrawsRights || m.Settings().AllowAnonymousReads && !header.Settings.AllowAnonymousReads
 		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
@@ -47,6 +41,25 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		err = s.confirmWithdrawal(ctx, err)
 	}
 	return describeSettings(s.Control.Map()), err
+}
+
+// settingVersions has the cluster version that each setting needs, unless that is release.Baseline or lower.
+var settingVersions = map[string]release.Version{
+	"allow_anonymous_reads": release.Policies,
+	"feed_retention":        release.Feeds,
+	"permanent_witnesses":   release.NodeWitnesses,
+	"rebuild_deadline":      release.BackgroundOrder,
+}
+
+// checkSettingVersions refuses a change of a setting that the nodes of an earlier release do not know.
+func checkSettingVersions(m *cluster.Map, changed *clusterpb.Settings) error {
+	currentValues := describeSettings(m).Values
+	for _, setting := range config.ListSettings(changed) {
+		if version := settingVersions[setting.Name]; !m.Supports(version) && setting.Value != currentValues[setting.Name] {
+			return fmt.Errorf("%w: %s needs cluster version %d, and the cluster is at %d", errRefused, setting.Name, version, m.ClusterVersion())
+		}
+	}
+	return nil
 }
 
 func describeSettings(m *cluster.Map) adminapi.Settings {

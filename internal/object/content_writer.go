@@ -7,6 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/checksum/md5batch"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
@@ -103,7 +104,8 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	if content.MD5 != nil && !bytes.Equal(content.MD5, stored.md5) {
 		return storedContent{}, fmt.Errorf("%w: digest %x, expected %x", ErrBadDigest, stored.md5, content.MD5)
 	}
-	if size == 0 {
+	// An empty object of the system bucket needs no drive, so that the segments of feeds expire in a full cluster.
+	if size == 0 && w.owner.BucketID != cluster.SystemBucketID {
 		return stored, w.writeEmptyMarker(ctx)
 	}
 	return stored, nil
