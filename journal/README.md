@@ -179,6 +179,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Groups kept two slots in one rack after a rack had returned](bug-rack-spread-was-not-restored.md)
 - [Repair stayed stopped after its rate was raised](bug-raised-rate-is-ignored.md)
 - [A gateway that had just become ready refused reads](bug-read-refused-after-partition.md)
+- [Replication misordered a restoration, dropped failed keys, and applied late deletions](bug-replication-order-and-failures.md)
 - [A read of a hot key returned a provisional time](bug-read-of-a-hot-key-returned-a-provisional-time.md)
 - [Idle read-only drives counted as working](bug-read-only-drives-counted-as-working.md)
 - [GETs delayed the rebuild of an extent with many damaged slots](bug-reads-delayed-rebuild.md)

@@ -17,7 +17,8 @@ current version says what is missing. A test counts these requests. Anything une
 | The target's own order | A verification copies a lost version after its successors |
 | The source's date | Gateways' clocks differ within a second, or the cluster time is reset |
 | The version number | A metadata recovery reuses the numbers of lost writes that the target has; an unversioned bucket has none |
-| **Incarnation, number, then the target's order** | An old version is copied after a recovery, and after its successors. The current one is then copied again, so it stays current. |
+| Incarnation, number, then the target's order | An old version is copied after a recovery, and after its successors |
+| **The same, with at most the incarnation of a newer version's copy** | An index is rolled back without a recovery. See [the bugs of replication](bug-replication-order-and-failures.md). |
 
 **The scan is the verification.** Comparing only the listings' ETags would save two requests per version, but misses tags and metadata, which is
 exactly what a gap in the feed loses. A follower requests a scan by raising a counter in the bucket's configuration, after it has taken its cursor.
@@ -31,7 +32,7 @@ current version again. A restoration drops the duplicates.
 They are a job of their own, so that a mass expiry does not hold the recovery point.
 
 **Failures.** An error that can only concern its key puts the key in the failure list at once. Another 4xx, or an unreadable source, does so after six
-attempts. A 5xx or a timeout never does, so a target in trouble stops the recovery point. The first version stopped a task at a full list; then 101 keys
+attempts. A 5xx or a timeout does after 16 rounds in which the target answers other requests, so an outage stops the recovery point. The first version stopped a task at a full list; then 101 keys
 that the target refuses would have ended the backup of a bucket. Now copying continues, the recovery point stops, and a scan starts once the list is empty.
 
 **Parts are read twice** at the source, because the index has no MD5 of a part, and a target with Object Lock needs one before the body.

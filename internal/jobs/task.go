@@ -125,12 +125,13 @@ func (t *Task) LoadState(state any) (found bool, err error) {
 }
 
 // ReadStoredState decodes the stored state of any task of any job into state, unless that task has none.
-func (t *Task) ReadStoredState(ctx context.Context, jobID string, index int, state any) (isFinished bool, err error) {
+// It returns the progress that was stored with that state.
+func (t *Task) ReadStoredState(ctx context.Context, jobID string, index int, state any) (*jobspb.Progress, error) {
 	record, _, err := readRecord(ctx, t.config, formatTaskKey(t.incarnation, jobID, index))
 	if err == nil && len(record.State) > 0 {
 		err = json.Unmarshal(record.State, state)
 	}
-	return record.GetProgress().GetIsFinished(), err
+	return record.GetProgress(), err
 }
 
 // SetState sets the state from which the task continues after a failure. It must be encodable as JSON.

@@ -49,7 +49,7 @@ func encodeTags(tags []*clusterpb.Tag) url.Values {
 
 // copyVersion uploads entry on the condition that current, which may be nil, is the target's current version. It returns
 // the copy and its tags, or nil if the version is gone or matches no rule.
-func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, current *remoteVersion) (*remoteVersion, url.Values, error) {
+func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, incarnation uint64, current *remoteVersion) (*remoteVersion, url.Values, error) {
 	version, err := w.readSource(ctx, entry)
 	if err != nil {
 		return nil, nil, w.skipVanished(err)
@@ -61,7 +61,7 @@ func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, curren
 	if current != nil && isNullVersionID(current.versionID) && w.isCopy(current) && entry.VersionID != object.NullVersionID {
 		return nil, nil, errSingleVersion
 	}
-	source := &origin{versionIdentity: w.getIdentity(entry), incarnation: w.incarnation, number: entry.GetVersionNumber()}
+	source := &origin{versionIdentity: w.getIdentity(entry), incarnation: incarnation, number: entry.GetVersionNumber()}
 	header := http.Header{"Content-Type": {cmp.Or(version.Metadata.ContentType, defaultContentType)}}
 	for _, stored := range version.Metadata.Headers {
 		header.Set(stored.Name, stored.Value)

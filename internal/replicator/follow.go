@@ -156,7 +156,8 @@ func (r *replication) groupEvents(events []feed.Event) (batch []*keyWork, hasGap
 	return batch, hasGap
 }
 
-// pollScan clears the required scan once it is complete.
+// pollScan clears the required scan once it is complete, and once this task lists the scan's failed keys of its partition.
+// The next scan starts with an empty failure list, and does not hold the recovery point.
 func (w *worker) pollScan(ctx context.Context, state *followerState) (err error) {
 	const tooManyFailures = "too many failed keys for a recovery point"
 	scanID := w.getCurrentScanID()
@@ -168,9 +169,11 @@ func (w *worker) pollScan(ctx context.Context, state *followerState) (err error)
 		return err
 	}
 	state.HasUnlistedFailures = false
-	for index := range int(w.bucket.Replication.TaskCount) {
+	taskCount := int(w.bucket.Replication.TaskCount)
+	for index := range taskCount {
 		var scan scanState
-		if _, err := w.task.ReadStoredState(ctx, w.formatScanJobID(scanID), index, &scan); err != nil {
+		progress, err := w.task.ReadStoredState(ctx, w.formatScanJobID(scanID), index, &scan)
+		if err != nil {
 			return err
 		}
 		if scan.HasUnlistedFailures {
@@ -180,6 +183,12 @@ func (w *worker) pollScan(ctx context.Context, state *followerState) (err error)
 		if !scan.IsComplete {
 			w.task.SetPhase("waiting for the verification")
 			return nil
+		}
+		for key, errorText := range progress.Failures {
+			if feed.IsPartitionOf(key, w.task.Index, taskCount) && !w.task.AddFailure(key, errors.New(errorText)) {
+				w.task.SetPhase(tooManyFailures)
+				return nil
+			}
 		}
 	}
 	state.RequiredScanID = 0

@@ -22,7 +22,8 @@ type versionIdentity struct {
 // origin is the source version of a copy.
 type origin struct {
 	versionIdentity
-	// incarnation is that of the source cluster when it wrote the copy, because a metadata recovery reuses version numbers.
+	// incarnation orders the versions before number does, because a metadata recovery reuses version numbers. It is that of the
+	// source cluster when it wrote the copy, but at most that of the copy of any newer version.
 	incarnation uint64
 	// number orders the versions of a key. It is zero in an unversioned bucket.
 	number uint64

@@ -277,6 +277,10 @@ func (b *RemoteBucket) putDeleteMarker(ctx context.Context, key, ifMatch string)
 	input := &s3.DeleteObjectInput{Bucket: b.name, Key: &key}
 	_, input.IfMatch = b.getConditions(&upload{ifMatch: ifMatch})
 	_, err := callRemote(ctx, b.client.DeleteObject, input)
+	if input.IfMatch != nil && getRemoteError(err).status == http.StatusNotImplemented { // Its uploads may still support conditions.
+		input.IfMatch = nil
+		_, err = callRemote(ctx, b.client.DeleteObject, input)
+	}
 	return err
 }
 

@@ -12,8 +12,8 @@
 //  2. The versions of a key are copied oldest first. Each copy has a header with its origin, which orders a restoration.
 //  3. Only a deleter removes a version from the target, and only if the source still lacks it after the delay.
 //
-// A request that timed out can take effect after a later one. Conditional writes refuse most such uploads. The others, and
-// late delete markers, leave a wrong current version at the target until the key changes or a scan runs.
+// A request that timed out can take effect after a later one. Its condition refuses it, unless the target ignores conditions
+// or the later version has the same ETag. The target then has a wrong current version until the key changes or a scan runs.
 package replicator
 
 import (

@@ -32,6 +32,8 @@ type keyWork struct {
 	retaggedIDs map[string]bool
 	// deletionTimes has the versions whose permanent deletion is older than the delay.
 	deletionTimes map[string]time.Time
+	// failedDeletionIDs are versions of the target whose deletion has an unknown outcome. It can still take effect, so they count as no copy.
+	failedDeletionIDs []string
 	// listed, unless nil, has the listings of a scan for the first attempt.
 	listed       *histories
 	failureCount int
@@ -94,7 +96,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 		return false, err
 	}
 	if (!hasSecond || second.Key != work.key) && len(work.retaggedIDs) == 0 && !w.target.lacksConditions.Load() {
-		if _, _, err := w.copyVersion(ctx, newest, nil); !isConflict(err) {
+		if _, _, err := w.copyVersion(ctx, newest, w.incarnation, nil); !isConflict(err) {
 			return err == nil, err
 		}
 	}
@@ -134,7 +136,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 		if entry.IsDeleteMarker {
 			continue
 		}
-		created, _, err := w.copyVersion(ctx, entry, current)
+		created, _, err := w.copyVersion(ctx, entry, w.incarnation, current)
 		if isRejected(err) { // The comparison continues with the later versions.
 			return false, nil
 		}
@@ -205,7 +207,7 @@ func (c *comparison) readCopies(ctx context.Context) error {
 		if err := c.target.readHeader(ctx, version); err != nil {
 			return err
 		}
-		if c.isCopy(version) {
+		if c.isCopy(version) && !slices.Contains(c.work.failedDeletionIDs, version.versionID) {
 			c.copies[version.origin.versionIdentity] = version
 		}
 	}
@@ -229,6 +231,9 @@ func (c *comparison) deleteVersions(ctx context.Context) (deletedCount int, _ er
 			continue
 		}
 		if err := c.target.deleteVersion(ctx, version); err != nil {
+			if getRemoteError(err).status/100 != 4 && !slices.Contains(c.work.failedDeletionIDs, version.versionID) {
+				c.work.failedDeletionIDs = append(c.work.failedDeletionIDs, version.versionID)
+			}
 			return 0, err
 		}
 		c.task.AddCount("deleted_versions", 1)
@@ -261,12 +266,24 @@ func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEn
 }
 
 func (c *comparison) addCopy(ctx context.Context, entry object.ListEntry) error {
-	created, tags, err := c.copyVersion(ctx, entry, c.current)
+	created, tags, err := c.copyVersion(ctx, entry, c.chooseIncarnation(entry), c.current)
 	if created == nil {
 		return err
 	}
 	c.current, c.copies[c.getIdentity(entry)] = created, created
 	return c.synchronizeTags(ctx, entry, created, tags)
+}
+
+// chooseIncarnation returns the incarnation that orders a copy of entry before those of newer versions. A copy that the
+// source lacks is newer only if its date agrees, because a metadata recovery may have lost it and reused its number.
+func (c *comparison) chooseIncarnation(entry object.ListEntry) uint64 {
+	incarnation := c.incarnation
+	for identity, copied := range c.copies {
+		if copied.origin.number > entry.GetVersionNumber() && (c.isListed[identity] || identity.modifiedMs > entry.Modified.UnixMilli()) {
+			incarnation = min(incarnation, copied.origin.incarnation)
+		}
+	}
+	return incarnation
 }
 
 // correctCurrentVersion adds a delete marker that is due, or one that the copy of an older version has made noncurrent.
@@ -292,7 +309,7 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, hadDeleteMarker 
 	if c.current.isDeleteMarker || isNullVersionID(c.current.versionID) || !isDue || !c.replicatesMarker(c.work.key) {
 		return nil
 	}
-	if err := c.target.putDeleteMarker(ctx, c.work.key, ""); err != nil {
+	if err := c.target.putDeleteMarker(ctx, c.work.key, c.current.etag); err != nil {
 		return err
 	}
 	c.task.AddCount("delete_markers", 1)

@@ -22,7 +22,10 @@ const (
 	// maxConflicts bounds the immediate repetitions of a key.
 	maxConflicts = 4
 	// After maxKeyFailures, an error that may concern only its key moves that key to the failure list.
-	maxKeyFailures       = 6
+	maxKeyFailures = 6
+	// After maxTargetFailures, any error of the target does. That takes two minutes of rounds in which the target answers the
+	// check of its versioning, so an outage lists no key.
+	maxTargetFailures    = 16
 	failureRetryInterval = time.Minute
 )
 
@@ -134,7 +137,7 @@ func (w *worker) runRound(ctx context.Context, pending []*keyWork) (result round
 				w.task.RemoveFailure(work.key)
 			case isRejected(err):
 				result.hasUnlistedFailures = !w.task.AddFailure(work.key, err) || result.hasUnlistedFailures
-			case ctx.Err() == nil && mayConcernOnlyKey(err) && (isListed || work.failureCount >= maxKeyFailures) && len(work.deletionTimes) == 0 && w.task.AddFailure(work.key, err):
+			case ctx.Err() == nil && isPersistentFailure(err, work.failureCount, isListed) && len(work.deletionTimes) == 0 && w.task.AddFailure(work.key, err):
 			default:
 				failed = append(failed, work)
 				if ctx.Err() == nil {
@@ -149,9 +152,13 @@ func (w *worker) runRound(ctx context.Context, pending []*keyWork) (result round
 	return result
 }
 
-func mayConcernOnlyKey(err error) bool {
-	status := getRemoteError(err).status
-	return errors.Is(err, errUnreadable) || status/100 == 4 && status != http.StatusTooManyRequests
+// isPersistentFailure reports whether err moves its key to the failure list, or keeps it there.
+func isPersistentFailure(err error, failureCount int, isListed bool) bool {
+	response, isRemote := errors.AsType[*remoteError](err)
+	if errors.Is(err, errUnreadable) || isRemote && response.status/100 == 4 && response.status != http.StatusTooManyRequests {
+		return isListed || failureCount >= maxKeyFailures
+	}
+	return isRemote && (isListed || failureCount >= maxTargetFailures)
 }
 
 // retryFailures synchronizes the keys of the failure list, if that is due.
