@@ -98,9 +98,19 @@ That is 52 requests a second for each store in place of 1,250. The follower's ap
 | As updates on the gateway's own connection | 2.5; 2.5; and 2.4; 2.4 with long rounds |
 | **Also no subscription for a retry, or while commits take three times as long as the fastest** | 2.0; 2.0 |
 
-A later run of the final code took 2.1 s, so this test still sits at its limit, and can fail.
 I blamed the handshakes and pongs of the new connections first. The cause was the subscriptions themselves: a split makes each of 432 gateways subscribe to 12 new ranges, just when the stores have a backlog.
 The updates were kept, because they need no second connection, no handler in the gateway and no check of the sender. The model charges a store only for what it receives, so it does not show the cost of sending them.
+
+Later runs took 2.0 to 2.1 s, and failed. The stores' queues held another optional request: the peeks of reads. A gateway suspended them only once its window was congested, and one of 432 gateways sends too few batches for that.
+
+| The same test | Recovery, s |
+| --- | --- |
+| Unchanged | 2.1; 2.1; and 2.0 with a step of 3 s |
+| No cross-checks of commits, as a diagnosis, with a step of 3 s | 2.0 |
+| No peeks while the last commit took three times as long as the fastest, with a step of 3 s | 1.8 |
+| **Six times, and for at most 2 s** | 1.9; 1.9 |
+
+Six times is about 250 ms with 20 ms between sites, so that a starved leader rarely costs a GET its prefetch. During the stalls of `TestStallsOfLeadersCostOnlyTheirDuration`, 99.5% of the reads still made one. Real machines have not measured it.
 
 **Not built:** sending all mutations through a follower, which would merge the batches of a site and so lower the leaders' requests too. Every write would then depend on two machines, of which a tenth are starved.
 

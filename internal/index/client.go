@@ -49,22 +49,23 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config              ClientConfig
-	routes              routeCache
-	routeLookup         routeLookup
-	unreachableSince    sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
-	monitors            sync.Map // The *storeMonitor by node ID.
-	limiters            sync.Map // The *rangeLimiter by rangeVersion.
-	localStores         localStores
-	hedges              hedgePolicy
-	sequences           sequenceWindow
-	metrics             clientMetrics
-	fastestGet          atomic.Int64 // In nanoseconds; zero before the first Get.
-	fastestRemoteCommit atomic.Int64 // The same for the commits of leaders in other sites.
-	lastRemoteCommit    atomic.Int64 // The latest of those.
-	subscriptions       subscriptionTable
-	nodeCounts          atomic.Pointer[nodeCounts]
-	lastCongestion      atomic.Pointer[time.Time]
+	config               ClientConfig
+	routes               routeCache
+	routeLookup          routeLookup
+	unreachableSince     sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	monitors             sync.Map // The *storeMonitor by node ID.
+	limiters             sync.Map // The *rangeLimiter by rangeVersion.
+	localStores          localStores
+	hedges               hedgePolicy
+	sequences            sequenceWindow
+	metrics              clientMetrics
+	fastestGet           atomic.Int64 // In nanoseconds; zero before the first Get.
+	fastestRemoteCommit  atomic.Int64 // The same for the commits of leaders in other sites.
+	lastRemoteCommit     atomic.Int64 // The latest of those.
+	lastRemoteCommitTime atomic.Int64 // In Unix nanoseconds.
+	subscriptions        subscriptionTable
+	nodeCounts           atomic.Pointer[nodeCounts]
+	lastCongestion       atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*flow.BatchQueue[*operation]

@@ -37,6 +37,7 @@ func (c *Client) recordCommit(nodeID uint32, latency time.Duration) {
 	if c.isInOtherSite(nodeID) {
 		recordMinimum(&c.fastestRemoteCommit, latency)
 		c.lastRemoteCommit.Store(int64(latency))
+		c.lastRemoteCommitTime.Store(time.Now().UnixNano())
 	}
 }
 

@@ -295,3 +295,32 @@ func TestFollowerRefusesASubscriptionWithAnUnknownRecoveryFence(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowCommitSuspendsPeeksUntilAFastOneOrATimeout(t *testing.T) {
+	for name, endSuspension := range map[string]func(*fixture){
+		"fast commit": func(f *fixture) { f.put("key", 3); time.Sleep(leaderCommitLimit) },
+		"timeout":     func(*fixture) { time.Sleep(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isDelayed atomic.Bool
+			options := indextest.Options{SiteRoundTrip: failoverRoundTrip, Configure: func(_ uint32, config *indexserver.Config) {
+				config.FaultHook = func(point fault.Point) {
+					if point == indexserver.PointCommitBeforeReply && isDelayed.Swap(false) {
+						time.Sleep(20 * failoverRoundTrip)
+					}
+				}
+			}}
+			runFixture(t, options, func(f *fixture) {
+				f.prepareRemoteLeader()
+				isDelayed.Store(true)
+				f.put("key", 2)
+				if time.Sleep(25 * failoverRoundTrip); f.client.IsPeekUseful() {
+					f.t.Error("peeks continue after the leader's slow response")
+				}
+				if endSuspension(f); !f.client.IsPeekUseful() {
+					f.t.Error("peeks are still suspended")
+				}
+			})
+		})
+	}
+}

@@ -15,6 +15,8 @@ const (
 	// minPeekLatency is the time that every Get must have taken for a peek to be worth its messages.
 	minPeekLatency = 5 * time.Millisecond
 	peekTimeout    = 250 * time.Millisecond
+	// While commits in other sites take maxPeekingLatencyFactor times as long as the fastest, a peek would only lengthen a queue.
+	maxPeekingLatencyFactor = 6
 	// uploadPeekTimeout bounds the delay of a completion by a stalled store.
 	uploadPeekTimeout = 60 * time.Millisecond
 )
@@ -27,7 +29,15 @@ func recordMinimum(fastest *atomic.Int64, latency time.Duration) {
 }
 
 // IsPeekUseful reports whether a peek answers enough earlier than Get, and the index can afford it.
-func (c *Client) IsPeekUseful() bool { return c.hasDistantSites() && !c.isCongested() }
+func (c *Client) IsPeekUseful() bool {
+	return c.hasDistantSites() && !c.isCongested() && !c.hasQueuedCommits()
+}
+
+// hasQueuedCommits is the sign of an overload for one of many gateways, whose few batches never fill its window.
+func (c *Client) hasQueuedCommits() bool {
+	return c.lastRemoteCommit.Load() > maxPeekingLatencyFactor*c.fastestRemoteCommit.Load() &&
+		time.Since(time.Unix(0, c.lastRemoteCommitTime.Load())) < congestionMemory
+}
 
 func (c *Client) hasDistantSites() bool {
 	return c.fastestGet.Load() >= int64(minPeekLatency)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -156,12 +157,13 @@ func TestSimultaneousCampaignsSplitNoVotes(t *testing.T) {
 		c.Crash(2, 4, 7)
 		c.writeFor(2 * time.Second)
 		time.Sleep(5 * siteRoundTrip) // All logs have the same length.
-		c.Network.Pause(1)
-		for _, nodeID := range []uint32{3, 5, 6, 8, 9} {
-			c.Host(nodeID).FailOver(rootGroupID, nodeID == 5 || nodeID == 6)
+		oldLeaderID := c.WaitForLeader(rootGroupID)
+		c.Network.Pause(oldLeaderID)
+		for i, nodeID := range slices.DeleteFunc([]uint32{1, 3, 5, 6, 8, 9}, func(nodeID uint32) bool { return nodeID == oldLeaderID }) {
+			c.Host(nodeID).FailOver(rootGroupID, i < 2)
 		}
 		requireWithin(t, 3*siteRoundTrip, func() {
-			for c.FindLeader(rootGroupID) <= 1 {
+			for leaderID := oldLeaderID; leaderID == 0 || leaderID == oldLeaderID; leaderID = c.FindLeader(rootGroupID) {
 				time.Sleep(time.Millisecond)
 			}
 		})
