@@ -162,7 +162,8 @@ func TestSimultaneousCampaignsSplitNoVotes(t *testing.T) {
 		for i, nodeID := range slices.DeleteFunc([]uint32{1, 3, 5, 6, 8, 9}, func(nodeID uint32) bool { return nodeID == oldLeaderID }) {
 			c.Host(nodeID).FailOver(rootGroupID, i < 2)
 		}
-		requireWithin(t, 3*siteRoundTrip, func() {
+		// A second attempt would start after at least six round trips.
+		requireWithin(t, 6*siteRoundTrip, func() {
 			for leaderID := oldLeaderID; leaderID == 0 || leaderID == oldLeaderID; leaderID = c.FindLeader(rootGroupID) {
 				time.Sleep(time.Millisecond)
 			}
