@@ -238,3 +238,21 @@ Checked in virtual time, apart from the [long outage](working-without-a-site.md)
 | The decode of both live sites, with a wrong source and each of 16 nodes cut off in turn | The shards are right. Release 0.4.0 was only read: it accepts secondary slots of any site, and verifies their units. |
 | The changed `TestRebuildProceedsDuringSiteOutageAtZeroMargin` | It accepted two byte counts, and now computes the one that applies. |
 | The changed `TestRebuildTimeCountsSharedSourceReadsOnce` | It is as strict. The model ignores that one decode yields at most six shards, so it is too optimistic for a group that lacks more. |
+
+## Subscriptions, the completion from a peek, and large downloads
+
+No loss and no wrong answer was found. The intermittent failures had causes in the product: [the burst window](bug-overload-reopened-the-burst-window.md), [split votes](bug-simultaneous-campaigns-split-the-votes.md),
+[tombstones on former drives](extent-tombstones.md#drives-that-leave-the-group) and [peeks during an overload](follower-commit.md#subscriptions).
+
+| Check | Result |
+| --- | --- |
+| 1,104 completions on 12 processes, each racing a replacement or an abort through random gateways, with paused nodes, a low write limit and 952 collected extents. Followers answered 68% of the remote mutations. | No conflicting pair succeeded, and every key read back as its responses implied. |
+| Completions from frozen replicas, in `TestCompletionFromAStalePeekCommitsOnlyTheCurrentParts` | Correct in five cases |
+| The recovery fence of a subscription, at the store and at the client | Each has a test and a mutation now. |
+| Upgrade from 0.4.0, rollback and version 6 under load, once | 78,716 operations without a violation |
+| Bulk deletion of 1,500 objects and 900 versions on real processes, and `undelete` | All returned with their bytes. |
+| 306 range downloads of multipart objects in virtual time, with pauses, cancellations, a crashed node and, in 11 of 17 runs, a relocation midway | No wrong byte, and no reservation remained. |
+| 300 connections with requests pipelined after refused bodies, without TLS | Every request had exactly one response. |
+
+The pacing, the reports of slow nodes and the worker pool were read and run under the race detector, without aimed faults. No range moved between cells under subscriptions.
+A completion checks the durability of the locators that it has peeked at. If a replica lags for longer than it takes to relocate a part and then lose its new extent, the completion would not notice that loss. I did not reproduce it.
