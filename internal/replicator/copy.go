@@ -30,6 +30,10 @@ func (r *replication) getIdentity(entry object.ListEntry) versionIdentity {
 	return versionIdentity{bucketID: r.bucket.Id, versionID: entry.VersionID, modifiedMs: entry.Modified.UnixMilli(), etag: entry.ETag}
 }
 
+func (r *replication) makeOrigin(entry object.ListEntry) origin {
+	return origin{versionIdentity: r.getIdentity(entry), incarnation: r.incarnation, number: entry.GetVersionNumber()}
+}
+
 // readSource returns errVanished if entry was deleted, or is a null version that was replaced.
 func (r *replication) readSource(ctx context.Context, entry object.ListEntry) (*object.Object, error) {
 	version, err := r.Store.Get(ctx, object.Address{BucketID: r.bucket.Id, Key: entry.Key, VersionID: entry.VersionID})
@@ -49,7 +53,7 @@ func encodeTags(tags []*clusterpb.Tag) url.Values {
 
 // copyVersion uploads entry on the condition that current, which may be nil, is the target's current version. It returns
 // the copy and its tags, or nil if the version is gone or matches no rule.
-func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, incarnation uint64, current *remoteVersion) (*remoteVersion, url.Values, error) {
+func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, source origin, current *remoteVersion) (*remoteVersion, url.Values, error) {
 	version, err := w.readSource(ctx, entry)
 	if err != nil {
 		return nil, nil, w.skipVanished(err)
@@ -61,7 +65,6 @@ func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, incarn
 	if current != nil && isNullVersionID(current.versionID) && w.isCopy(current) && entry.VersionID != object.NullVersionID {
 		return nil, nil, errSingleVersion
 	}
-	source := &origin{versionIdentity: w.getIdentity(entry), incarnation: incarnation, number: entry.GetVersionNumber()}
 	header := http.Header{"Content-Type": {cmp.Or(version.Metadata.ContentType, defaultContentType)}}
 	for _, stored := range version.Metadata.Headers {
 		header.Set(stored.Name, stored.Value)
@@ -85,7 +88,7 @@ func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, incarn
 	if err != nil {
 		return nil, nil, w.skipVanished(err)
 	}
-	created.origin = source
+	created.origin = &source
 	w.task.AddCount("copied_versions", 1)
 	w.task.AddCount("copied_bytes", entry.Size)
 	return created, u.tags, nil

@@ -9,7 +9,10 @@ import (
 // originHeader has the origin of a copy. If the source version had that header, its value follows after a comma.
 const originHeader = "X-Amz-Meta-Tristore-Origin"
 
-const originFormat = "%x %d %d %s %d %s"
+const (
+	originFormat = "%x %d %d %s %d %s"
+	gapSuffix    = " gap"
+)
 
 // versionIdentity tells the versions of a key apart, also the null versions that have replaced each other.
 type versionIdentity struct {
@@ -27,16 +30,24 @@ type origin struct {
 	incarnation uint64
 	// number orders the versions of a key. It is zero in an unversioned bucket.
 	number uint64
+	// followsGap means that an older version could not be copied before this one. The target stores that with the copy,
+	// because the task may end before it has retried the key or stored its failure.
+	followsGap bool
 }
 
 func (o origin) String() string {
-	return fmt.Sprintf(originFormat, o.bucketID, o.incarnation, o.number, o.versionID, o.modifiedMs, o.etag)
+	text := fmt.Sprintf(originFormat, o.bucketID, o.incarnation, o.number, o.versionID, o.modifiedMs, o.etag)
+	if o.followsGap {
+		text += gapSuffix
+	}
+	return text
 }
 
 // parseOrigin returns the first origin of a header's value, or nil, and the remainder of that value.
 func parseOrigin(value string) (_ *origin, remainder string) {
 	first, remainder, _ := strings.Cut(value, ",")
 	var o origin
+	first, o.followsGap = strings.CutSuffix(first, gapSuffix)
 	if _, err := fmt.Sscanf(first, originFormat, &o.bucketID, &o.incarnation, &o.number, &o.versionID, &o.modifiedMs, &o.etag); err != nil {
 		return nil, value
 	}

@@ -9,7 +9,8 @@
 //  1. Every version that was acknowledged before the recovery point, matches a rule and still exists is at the target or
 //     in a failure list. The recovery point is the last watermark that all followers have passed, once a scan that began
 //     after their cursors is complete.
-//  2. The versions of a key are copied oldest first. Each copy has a header with its origin, which orders a restoration.
+//  2. The versions of a key are copied oldest first. Each copy has a header with its origin, which orders a restoration
+//     and states whether an older version was skipped.
 //  3. Only a deleter removes a version from the target, and only if the source still lacks it after the delay.
 //
 // A request that timed out can take effect after a later one. Its condition refuses it, unless the target ignores conditions

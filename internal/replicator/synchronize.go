@@ -96,12 +96,12 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 		return false, err
 	}
 	if (!hasSecond || second.Key != work.key) && len(work.retaggedIDs) == 0 && !w.target.lacksConditions.Load() {
-		if _, _, err := w.copyVersion(ctx, newest, w.incarnation, nil); !isConflict(err) {
+		if _, _, err := w.copyVersion(ctx, newest, w.makeOrigin(newest), nil); !isConflict(err) {
 			return err == nil, err
 		}
 	}
 	current := &remoteVersion{key: work.key}
-	if err := w.target.readHeader(ctx, current); err != nil || !w.isCopy(current) || current.origin.incarnation != w.incarnation {
+	if err := w.target.readHeader(ctx, current); err != nil || !w.isCopy(current) || current.origin.incarnation != w.incarnation || current.origin.followsGap {
 		return false, err
 	}
 	var newer []object.ListEntry
@@ -136,7 +136,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 		if entry.IsDeleteMarker {
 			continue
 		}
-		created, _, err := w.copyVersion(ctx, entry, w.incarnation, current)
+		created, _, err := w.copyVersion(ctx, entry, w.makeOrigin(entry), current)
 		if isRejected(err) { // The comparison continues with the later versions.
 			return false, nil
 		}
@@ -163,6 +163,8 @@ type comparison struct {
 	isListed map[versionIdentity]bool // By the source.
 	// current is the target's current version or delete marker, or nil.
 	current *remoteVersion
+	// versionErr is that of the first version that the comparison has skipped.
+	versionErr error
 }
 
 // compareHistories continues after a version that the target rejects or that is unreadable, and returns its error at the end.
@@ -178,13 +180,12 @@ func (w *worker) compareHistories(ctx context.Context, work *keyWork, listed *hi
 		return cmp.Or(err, errChanged)
 	}
 	hadDeleteMarker := c.current != nil && c.current.isDeleteMarker
-	var versionErr error
 	for _, entry := range slices.Backward(c.source) {
 		if entry.IsDeleteMarker {
 			continue
 		}
 		if err := c.synchronizeVersion(ctx, entry); isRejected(err) || errors.Is(err, errUnreadable) {
-			versionErr = cmp.Or(versionErr, err)
+			c.versionErr = cmp.Or(c.versionErr, err)
 		} else if err != nil {
 			return err
 		}
@@ -195,7 +196,7 @@ func (w *worker) compareHistories(ctx context.Context, work *keyWork, listed *hi
 	if work.verifies {
 		c.countVerifiedVersions()
 	}
-	return versionErr
+	return c.versionErr
 }
 
 func (c *comparison) readCopies(ctx context.Context) error {
@@ -266,7 +267,9 @@ func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEn
 }
 
 func (c *comparison) addCopy(ctx context.Context, entry object.ListEntry) error {
-	created, tags, err := c.copyVersion(ctx, entry, c.chooseIncarnation(entry), c.current)
+	source := c.makeOrigin(entry)
+	source.incarnation, source.followsGap = c.chooseIncarnation(entry), c.versionErr != nil
+	created, tags, err := c.copyVersion(ctx, entry, source, c.current)
 	if created == nil {
 		return err
 	}
