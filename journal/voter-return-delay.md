@@ -40,6 +40,9 @@ When the spare has the fraction *f* of the ranges, the copy still needs 1 − *f
 The ranges need no new step. A leader drops a learner that is no longer desired, and a range that has changed its voters changes them back. Control's own group is small, and is not reverted.
 `TestFormerVoterReturnsToAllGroups` has one range in each state: the voter that returns receives one snapshot instead of two.
 
+**The first version never replaced a machine that kept failing.** Each return discarded the spare's copy, so with a return every hour or two the spare never reached half, and the cell mostly had eight voters.
+The cell now records each revert for a day, and a second replacement of that member is final. Requiring some uptime before a revert would only move the period at which this happens.
+
 ## Who sends the copy
 
 Two thirds of the leaders are in other sites, so two thirds of a store crossed the links between sites: 0.6 TB at 25 billion objects (extrapolated).

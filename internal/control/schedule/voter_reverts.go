@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
@@ -12,9 +13,15 @@ import (
 // Until the spare has half of the replicas, a member that returns therefore needs fewer copies than the spare does.
 // See journal/voter-return-delay.md.
 
+// minRevertInterval lets a spare finish its copy although the former member keeps failing and returning.
+const minRevertInterval = 24 * time.Hour
+
 // revertReplacements gives the positions in cell back to the former members that are among spares, and forgets the
 // replacements that are half done. It returns the spares that remain.
 func (o *Observation) revertReplacements(cell *clusterpb.Cell, spares []placement.Node) []placement.Node {
+	cell.Reverts = slices.DeleteFunc(cell.Reverts, func(revert *clusterpb.Revert) bool {
+		return o.NowMs-revert.TimeMs >= minRevertInterval.Milliseconds()
+	})
 	var cellReplicaCount uint32
 	for _, nodeID := range cell.NodeIds {
 		cellReplicaCount = max(cellReplicaCount, o.getIndexSpace(nodeID).GetIndexReplicaCount())
@@ -34,6 +41,7 @@ func (o *Observation) revertReplacements(cell *clusterpb.Cell, spares []placemen
 			return false
 		}
 		cell.NodeIds[position] = replacement.FormerNodeId
+		cell.Reverts = append(cell.Reverts, &clusterpb.Revert{NodeId: replacement.FormerNodeId, TimeMs: o.NowMs})
 		spares = slices.Delete(spares, formerIndex, formerIndex+1)
 		return true
 	})
@@ -52,6 +60,8 @@ func (o *Observation) recordReplacements(cell *clusterpb.Cell, previousNodeIDs [
 		switch {
 		case index >= 0:
 			cell.Replacements[index].NodeId = nodeID
+		case slices.ContainsFunc(cell.Reverts, func(revert *clusterpb.Revert) bool { return revert.NodeId == previous.Id }):
+			// This replacement is final.
 		case previous.Down && previous.State == clusterpb.Node_ACTIVE && o.Map.Supports(release.VoterReverts):
 			cell.Replacements = append(cell.Replacements, &clusterpb.Replacement{NodeId: nodeID, FormerNodeId: previous.Id})
 		}

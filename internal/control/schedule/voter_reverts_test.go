@@ -63,3 +63,26 @@ func TestReplacementIsRevertedUntilItIsHalfDone(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterThatFailsTwiceInADayIsReplacedPermanently(t *testing.T) {
+	const memberID = 1
+	for interval, isReverted := range map[time.Duration]bool{time.Hour: false, 25 * time.Hour: true} {
+		m := newModel(t, 5, 1)
+		m.Map.Header.ClusterVersion = uint32(release.VoterReverts)
+		m.updateCells()
+		for nodeID := range m.Nodes {
+			m.setReplicaCount(0, nodeID)
+		}
+		m.setReplicaCount(100, m.Map.Cells[1].NodeIds...)
+		for _, expected := range []bool{true, isReverted} {
+			m.setSilence(time.Hour, memberID)
+			m.updateCells()
+			m.setSilence(0, memberID)
+			m.updateCells()
+			if cell := m.Map.Cells[1]; slices.Contains(cell.NodeIds, memberID) != expected {
+				t.Errorf("failures %v apart: the cell is %v, expected the membership of node %d to be %t", interval, cell, memberID, expected)
+			}
+			m.NowMs += interval.Milliseconds()
+		}
+	}
+}
