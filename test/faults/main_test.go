@@ -17,6 +17,7 @@ var (
 	fullSize           = flag.Bool("faults.full", false, "run the scenarios at full size, and check P4 from the first instant of each outage")
 	scheduleCount      = flag.Int("faults.schedules", 0, "number of random fault schedules to run")
 	firstSeed          = flag.Uint64("faults.seed", 1, "seed of the first random fault schedule")
+	keepsVoters        = flag.Bool("faults.keep-voters", false, "run the schedules with the default voter_replacement_delay, so that stopped voters return before their replacement")
 	cellCount          = flag.Int("faults.cells", 1, "number of index cells; with 2, index-only nodes are added and ranges move between cells")
 	groupWidth         = flag.Int("faults.width", 12, "shards of each placement group: 12, 24 or 36, for the 6+6, 12+12 or 18+18 code")
 	repackWidth        = flag.Int("faults.repack-width", 0, "shards of the wide groups for repacked extents: 63, 96 or 144 (default: none)")

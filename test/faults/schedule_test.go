@@ -73,8 +73,8 @@ func runSchedule(t *testing.T, seed uint64) {
 	if seed%2 == 0 {
 		settings["erasure_period"] = "90s"
 	}
-	if seed%3 == 2 {
-		settings["voter_replacement_delay"] = "20s" // Several stopped voters then return before their replacement.
+	if *keepsVoters {
+		delete(settings, "voter_replacement_delay")
 	}
 	s := &schedule{foreignImages: buildForeignImages(t), testCluster: startCluster(t, settings), random: rand.New(rand.NewPCG(seed, 0))}
 	s.watchHealth()
