@@ -65,6 +65,10 @@ Three must remain without any one site: one may be restored, one silent, and one
 The record replaces only the record of absent peers in the old rule, so eight voters must still agree. Writing it at each loss of the quorum would also cover nodes that are killed one by one.
 That was rejected, because a running store would then depend on storage nodes in two sites whenever its quorum returns.
 
+**The first version made a clean restart worse than SIGKILL.** With four machines per site, and a site and a rack down, a voter wrote a record whose resumption needed three machines of a site that had two.
+A store that still has a quorum now writes no record if its probes show that. Omitting a record is always safe. In a stop of the whole cluster, the four voters that follow have no quorum and write theirs, and a proved store is an intact witness of the fifth.
+Omitting it at every stop with a quorum would be simpler, but five voters that get SIGTERM together would then write none.
+
 ## What could not be deleted
 
 **The first version deleted the pins, and no test lost a write.** Only the count in the log of the voters' model showed the loss: its documented limit grew from 832 scenarios to 896. In the other 64, a site returns from a partition,
@@ -108,6 +112,7 @@ The round trip within a site was that of loopback. On real links it is added to 
   It is off, because it puts a local round trip and other machines into every commit of a healthy cluster, and no test has had real links within a site.
 - If five voters lose power or are killed, all five must return. The twin of that run has copies of the running machines, and only synced records in two sites would find it.
 - With three machines per site there is no stop record.
-- A store is blocked if a read quorum of its witnesses fails at once: six of nine, in a large cluster that has already lost a site. It fails as hung after two minutes, and a spare can then take its vote.
+- A store is blocked if a read quorum of its witnesses fails at once: six of nine, in a large cluster that has already lost a site. After two minutes it fails, so that a spare can take its vote, unless a group needs it.
+  The first version failed every blocked store as hung. Witnesses that then returned from a crash could confirm none of the six restarted voters, so a temporary stop needed an operator.
 - A witness that resumes from a snapshot of its memory has old registers. It takes a read quorum without a current one, and four voters that agree, to confirm a restored store.
 - A store confirms all its replicas, also a voter that a snapshot has just created. That is wrong only if an earlier restore had removed that replica, unnoticed by every voter.

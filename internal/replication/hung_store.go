@@ -25,9 +25,14 @@ func (w *logWriter) monitorSyncs() {
 		if syncCount := h.witness.evidence.syncCount.Load(); syncCount != lastSyncCount || h.store.IsWaitingForDescriptor() {
 			lastSyncCount, stallDuration = syncCount, 0
 		}
-		if stallDuration >= hungStoreTimeout {
+		if stallDuration < hungStoreTimeout {
+			continue
+		}
+		if len(h.nodeWitnesses.ListBlockingNodes()) == 0 {
 			h.store.Fail(fmt.Errorf("no sync has completed for %v; the drive may be hung", hungStoreTimeout))
 			return
 		}
+		stallDuration = 0
+		h.inbox.postTask(h.nodeWitnesses.failIfReplaceable)
 	}
 }

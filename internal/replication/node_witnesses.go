@@ -143,6 +143,15 @@ func (r *replica) hasAgreeingQuorum() bool {
 	})
 }
 
+// failIfReplaceable lets a spare replace a store that waits for its witnesses. A store that a group needs keeps running,
+// because witnesses that return from a crash could not confirm it after a restart.
+func (n *nodeWitnesses) failIfReplaceable() {
+	h := n.host
+	if nodeIDs := n.ListBlockingNodes(); len(nodeIDs) > 0 && !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
+		failStoreOnError(fmt.Errorf("the witnesses on the nodes with the IDs %v have not answered for %v", nodeIDs, hungStoreTimeout))
+	}
+}
+
 // writeStopRecord runs after the event loop and the log writer have ended.
 func (n *nodeWitnesses) writeStopRecord() error {
 	h := n.host

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // runWithEachSize runs test with the given numbers of machines per site. Three of them are voters.
@@ -131,20 +132,27 @@ var withPermanentWitnesses = clusterOptions{nodeCount: 21, configure: func(_ uin
 	config.KeepsWitnesses = func() bool { return true }
 }}
 
-// Without them, these crashes need an attestation; see TestTwoSitesWaitForTheThirdOrAnAttestation.
+func checkStaggeredCrashesOfVoters(_ *testing.T, c *testCluster) {
+	c.put("key", "first")
+	time.Sleep(evidenceDelay)
+	c.Crash(listSiteNodes(0)...)
+	time.Sleep(evidenceDelay)
+	c.Crash(listSiteNodes(1)...)
+	c.Start(listSiteNodes(0)...)
+	c.put("key", "second")
+	c.Crash(listSiteNodes(2)...)
+	c.Start(listSiteNodes(1)...)
+	c.requireValue("key", "second")
+}
+
 func TestPermanentWitnessesServeAfterStaggeredCrashesOfVoters(t *testing.T) {
-	runCluster(t, withPermanentWitnesses, func(_ *testing.T, c *testCluster) {
-		c.put("key", "first")
-		time.Sleep(evidenceDelay)
-		c.Crash(listSiteNodes(0)...)
-		time.Sleep(evidenceDelay)
-		c.Crash(listSiteNodes(1)...)
-		c.Start(listSiteNodes(0)...)
-		c.put("key", "second")
-		c.Crash(listSiteNodes(2)...)
-		c.Start(listSiteNodes(1)...)
-		c.requireValue("key", "second")
-	})
+	runCluster(t, withPermanentWitnesses, checkStaggeredCrashesOfVoters)
+}
+
+// The voters of site 0 crash in a healthy cluster, so they have no registers.
+func TestDefaultWitnessesServeAfterStaggeredCrashesOfVoters(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `timeout while waiting until a leader serves key key`})
+	runCluster(t, clusterOptions{nodeCount: withPermanentWitnesses.nodeCount}, checkStaggeredCrashesOfVoters)
 }
 
 func TestPermanentWitnessesFindARestoreThatNoVoterHasWitnessed(t *testing.T) {

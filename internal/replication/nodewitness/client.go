@@ -66,6 +66,8 @@ type Client struct {
 	hasRecordedSync bool
 	// blockingNodeIDs are the witnesses for which RecordSync has waited for more than blockedDelay.
 	blockingNodeIDs []uint32
+	// silentNodeIDs have not answered the last round of probes.
+	silentNodeIDs []uint32
 }
 
 type registerSet struct {

@@ -146,15 +146,23 @@ func (m *membership) planFromProbes(ctx context.Context) *pb.WitnessSet {
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterpb.Node) bool { return node.Machine == self.Machine })
 	candidates := orderCandidates(others, uint64(self.GetId()), maxProbedNodesPerSite)
 	var probes sync.WaitGroup
+	silentNodeIDs := make([]uint32, len(candidates))
 	for index, node := range candidates {
 		probes.Go(func() {
 			if m.callWitness(ctx, node.Id, &pb.RegisterRequest{}) == nil {
-				candidates[index] = nil
+				silentNodeIDs[index] = node.Id
 			}
 		})
 	}
 	probes.Wait()
-	return planWitnessSet(slices.DeleteFunc(candidates, func(node *clusterpb.Node) bool { return node == nil }), self.GetSite())
+	if ctx.Err() != nil {
+		return nil
+	}
+	m.mutex.Lock()
+	m.silentNodeIDs = slices.DeleteFunc(silentNodeIDs, func(nodeID uint32) bool { return nodeID == 0 })
+	candidates = slices.DeleteFunc(candidates, func(node *clusterpb.Node) bool { return slices.Contains(m.silentNodeIDs, node.Id) })
+	m.mutex.Unlock()
+	return planWitnessSet(candidates, self.GetSite())
 }
 
 // isInUse reports whether the store's only set has the nodes of planned, and none of them has lost its register.

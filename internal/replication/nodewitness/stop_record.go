@@ -22,12 +22,17 @@ type stopState struct {
 
 // PrepareStop adds a stop record to the state, which must be the last write of the run. It keeps a record after which the
 // store has not resumed, and adds none in a cluster with too few storage machines.
+//
+// Nor does it add one to a store that still serves while too few of the witnesses answer, because a mere restart would then
+// stop its groups. If the whole cluster stops, the voters that follow have no quorum, and their records prove this store too.
 func (c *Client) PrepareStop() {
 	nodes, self := c.listNodes()
 	witnesses := chooseStopWitnesses(nodes, uint64(self.GetId()))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stop.record == nil && witnesses != nil {
+	answering := slices.DeleteFunc(slices.Clone(witnesses), func(witness *pb.StopWitness) bool { return slices.Contains(c.silentNodeIDs, witness.NodeId) })
+	blocksRestart := Demand(c.demand.Load()) == UseRegisters && !isResumptionQuorum(answering)
+	if c.stop.record == nil && witnesses != nil && !blocksRestart {
 		c.stop.record = &pb.StopRecord{RunNumber: c.config.Store.GetCounter().RunNumber, Witnesses: witnesses}
 	}
 }
