@@ -56,5 +56,5 @@ Not tried: a cheaper key exchange, which would weaken the encryption; and sealin
 
 ## Result
 
-With all three changes, 1,002 processes [pass](../docs/scaling.md#1002-processes-on-one-machine). One further run formed its cluster in 61 s, and was then stopped for lack of memory.
+With all three changes, 1,002 processes [pass](scaling-0.3.0.md#1002-processes-on-one-machine). One further run formed its cluster in 61 s, and was then stopped for lack of memory.
 Its logs show what remains: while all writers opened their first connections, stores handed off their leaderships seven times for slowness, and most nodes lost contact with the control leader.

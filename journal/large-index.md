@@ -1,6 +1,6 @@
 # An index cell with 200 million entries
 
-`docs/scaling.md` has the command and the final figures.
+[scaling-0.3.0.md](scaling-0.3.0.md) has the command and the final figures.
 
 ## Method
 

@@ -60,4 +60,4 @@ where 0.2.0 reaches 3.5 GB, within those 3 s; I did not measure a longer run on 
 - DeleteObjects writes one log line per key, which 0.2.0 did not, and that is a tenth of its CPU time. A buffer would lose lines in a crash.
 - The replicas' check of each row's encoding takes 2% of the CPU time of small PUTs, and collecting the change log 1%.
 - On 12 cores, the hot prefix at 40,000 PUT/s saturates both versions, and this one drained its backlog more slowly in three of four pairs: PUT p99 in seconds 2 to 6 was
-  1,040, 696, 463 and 283 ms, against 240, 512, 256 and 631. At 30,000 PUT/s it was 227, 186 and 236, against 170, 178 and 158. [32 cores](../docs/performance.md#a-hot-prefix) are not saturated.
+  1,040, 696, 463 and 283 ms, against 240, 512, 256 and 631. At 30,000 PUT/s it was 227, 186 and 236, against 170, 178 and 158. [32 cores](single-machine-0.3.0.md#a-hot-prefix) are not saturated.

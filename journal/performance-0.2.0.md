@@ -2,7 +2,7 @@
 
 These are the measurements of 0.2.0 against 0.1.0 and its targets, and the first runs of flow control, on a busy machine.
 
-This page covers one machine. [Scaling](../docs/scaling.md) covers separate machines.
+This page covers one machine. [Another entry](scaling-0.3.0.md) covers separate machines.
 
 Unless a section says otherwise, a 32-core AMD EPYC virtual machine with one virtual disk runs all 12 nodes
 and the client, with default settings. Figures are the median and range of three alternating runs, at commit

@@ -1,7 +1,7 @@
 # Release 0.3.0 against 0.2.0 on one machine
 
 Commits `45f8fd5` and `403234c` ran on one 32-core AMD EPYC virtual machine, with the client of `45f8fd5`.
-[Performance](../docs/performance.md) has the method, and the other stores of the same run. 0.2.0 ran first in repeats 1 and 3, and second in repeat 2.
+[Another entry](single-machine-0.3.0.md) has the method, and the other stores of the same run. 0.2.0 ran first in repeats 1 and 3, and second in repeat 2.
 
 Two things went wrong:
 

@@ -84,7 +84,7 @@ The rows are from different machines, and the two changes were not measured sepa
 
 ## Against release 0.2.0
 
-`14f4430` alternated with `403234c` on the 201 cores of [Scaling](../docs/scaling.md). Index machines now have three cores in place of four, and each site has a fourteenth storage machine.
+`14f4430` alternated with `403234c` on the 201 cores of [the reference cluster](scaling-0.3.0.md#method). Index machines now have three cores in place of four, and each site has a fourteenth storage machine.
 I did not run fewer and larger machines: twelve storage machines of three cores leave 23 cores per site for gateways, and fewer need a narrower code.
 
 | | This release | 0.2.0 |

@@ -6,7 +6,7 @@ Ingest closes a stripe for latency, so at 3 PUT/s per gateway a stripe holds one
 per byte and 11 drive reads per GET, and 10 KB objects took 4.94 on 6+6. Each gateway also left a small extent every 10 minutes.
 
 Measurements are from `go run ./test/repack` on tmpfs, on a 32-core machine with a load average of 50 to 200 from other work. Bytes
-and request counts are exact; times and CPU are noisy. `docs/scaling.md` has the current figures.
+and request counts are exact; times and CPU are noisy. [scaling-0.3.0.md](scaling-0.3.0.md#repacking) has the later figures.
 
 ## Rewriting against shared global parity
 

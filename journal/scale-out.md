@@ -1,6 +1,6 @@
 # Scaling out
 
-`docs/scaling.md` has the method and the final figures. This entry has the path to them.
+[scaling-0.3.0.md](scaling-0.3.0.md) has the method and the final figures. This entry has the path to them.
 
 ## What a machine can do
 

@@ -10,7 +10,7 @@ The first soak ran at `9cbb186`, at 80 PUT/s on two cores. Its logs grew by one 
 | 90 | 4,196 | 107 | 1,669 | 1,515 | 170 | 71 |
 | 119 | 4,843 | 108 | 1,581 | 1,593 | 225 | 93 |
 
-I expected three times the rate to reach every limit within two hours, and [it did not](../docs/scaling.md#two-hours-of-churn). Samples every five minutes showed what grows:
+I expected three times the rate to reach every limit within two hours, and [it did not](scaling-0.3.0.md#two-hours-of-churn). Samples every five minutes showed what grows:
 
 - **Heap.** Between minutes 43 and 88, one index node's live heap grew by 22 MB. Pebble's caches and memtables grew by 27 MB, and no other allocation site by more than 0.6 MB.
   With `GOGC` at 300, each live byte costs up to four resident ones, until `memory_limit` applies. The 12 nodes had 3,145 to 3,615 goroutines, without a trend.
