@@ -46,7 +46,7 @@ One run of the simulation failed because a tombstone remained two minutes after 
 The group's maintainer lists only the current drives, and the sweep of moved slots listed only shard files. The faults that delay the log also replace drives, so a former drive or the destination of a cancelled move kept its tombstones for good.
 
 The sweep of moved slots now expires them, by the same rule of two sweeps. Deleting them at once would be wrong: a recovery from the late log can restore a map in which that drive is still a member.
-Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 drives.
+Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 drives. With tombstones forced for every deletion of the first 30 s, `TestOperatorBesideDamage` failed with the original message without the change, and passed with it, in one run each.
 
 ## What remains
 
