@@ -31,3 +31,4 @@ That refuses a policy whose `Allow` statements cover the prefix only together. A
 - The admin API has always accepted a scope whose bucket has a slash. It granted nothing in 0.4.0, but its compiled pattern matched keys.
 - `x-amz-tagging-count` was sent without the right to read tags.
 - A role accepted an issuer URL of 500,000 bytes, and one with a query, which discovery cannot use. Both are refused now, as is a new scope with a slash in its bucket.
+- A deleted bucket kept its notification rules, which counted toward the limit of the map. A recovery that restores the bucket would also have resumed them. That was found by reading.

@@ -160,7 +160,7 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 		}
 		bucket.State = clusterpb.Bucket_DELETED
 		bucket.CorsXml = nil
-		bucket.LifecycleRules = nil
+		bucket.LifecycleRules, bucket.NotificationRules = nil, nil
 		bucket.Tags = nil
 		bucket.Access = nil
 		bucket.Replication, bucket.Inventories, bucket.InventoryPrefixes = nil, nil, nil

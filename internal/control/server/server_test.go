@@ -42,7 +42,12 @@ func TestNewClusterFormsAndServesBuckets(t *testing.T) {
 		if c.check(err); string(m.Buckets[first.Id].CorsXml) != "<rules/>" {
 			t.Errorf("the refreshed bucket is %v", m.Buckets[first.Id])
 		}
+		_, err = c.nodes[4].ModifyBucket(t.Context(), first.Id, func(bucket *clusterpb.Bucket) { bucket.NotificationRules = []*clusterpb.NotificationRule{{Id: "rule"}} })
+		c.check(err)
 		c.check(c.nodes[4].MarkBucketDeleted(t.Context(), first.Id))
+		if tombstone := c.nodes[4].Map().Buckets[first.Id]; len(tombstone.CorsXml)+len(tombstone.NotificationRules) > 0 {
+			t.Errorf("the deleted bucket is %v, expected no rules, which count toward the limit of the map", tombstone)
+		}
 		if err := c.nodes[5].SetBucketCORS(t.Context(), first.Id, nil); !errors.Is(err, cluster.ErrBucketNotFound) {
 			t.Errorf("CORS change of a deleted bucket: %v", err)
 		}
