@@ -256,3 +256,27 @@ No loss and no wrong answer was found. The intermittent failures had causes in t
 
 The pacing, the reports of slow nodes and the worker pool were read and run under the race detector, without aimed faults. No range moved between cells under subscriptions.
 A completion checks the durability of the locators that it has peeked at. If a replica lags for longer than it takes to relocate a part and then lose its new extent, the completion would not notice that loss. I did not reproduce it.
+
+## Policies and temporary credentials
+
+[Background jobs bypassed a Deny](bug-jobs-bypassed-a-deny.md), and [a session policy occupied a gateway](bug-session-policy-occupied-a-gateway.md). These ran once each on nine processes, and found nothing:
+
+| Check | Result |
+| --- | --- |
+| The same keys before and after a rolling upgrade from 0.4.0 (24 keys, 6,936 answers) and from `31724c54` (44 keys, 12,716 answers) | No refusal changed, apart from operations that had answered 501. |
+| Policies, roles, sessions and anonymous reads while 0.4.0 runs | Nodes of both releases refused each. |
+| Seven condition keys through forms and presigned URLs, with repeated, empty and unsigned values | Every `Deny` held. |
+| Revoked sessions under clock steps of −1 h, +13 h and −50 s, and a kill of all nodes | They stayed revoked. An expired session stayed expired after a step back and a restart. |
+| 930 denied requests per second on one gateway, with 20 ms between sites | Each other node used 2% more of a core. A gateway has one read of control in flight. |
+| ceph/s3-tests at `b1fd5aae`, before the fixes | 305 of 305, 53 of 53, and the same 17 of 18 on policies |
+
+Eight simulated tests that depend on timing and the tests of `internal/session` passed 50 times under load. Recoveries ran only in virtual time.
+
+## Earlier reproductions
+
+The 98 scripts ran six at a time on four busy cores: 91 passed at `b1fd5aae`, and 85 at `1d857408`.
+
+- Four expect behavior that has changed by design, and pass when adapted: a PUT on a full index store, `maintenance` before `safe-to-stop` in an outage, the delay before a single voter is replaced, and `attest` after two sites were killed.
+- The download rate behind HAProxy still fails, with 2.1 to 2.2 of 5 MB/s. The age of noncurrent versions is still undecided.
+- Seven scripts on overload and memory failed at `1d857408` beside seven processes of repeated tests, and the one on a slow site also at `b1fd5aae`. Five passed with at most four scripts running.
+  Those on a burst and on re-encoding failed once more, the latter with a p99 of 1,008 ms, and passed with two. They need a run on an idle machine.
