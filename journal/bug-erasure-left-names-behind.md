@@ -24,6 +24,11 @@ records were unreadable or its ten minutes had ended, nothing examined the table
 
 Marking the output's row from the repacker would not survive a crash. The measurement of a first table now scans its output up to the first unnamed record, which is normally in the first stripe.
 
+## In the scratch database of a finished recovery
+
+**Found** by `TestRewriteThatSpansARecoveryLosesNothing`, in 8 of 18 runs. The search reads the disks as a power loss could leave them, and found a wrapped key in `recovery/database`. The restoration had removed
+that directory without a sync, and the purge synced only if it still existed. The purge now always syncs. A real filesystem normally commits such a removal within seconds.
+
 ## Tests
 
 `TestErasureLeavesNoKeyInTheRecordsOfJobs` and `TestErasureCoversATableWhoseOutputHasOnlyClearText`. Both failed before. With the fixes, the run on real processes found the keys only in the inventory files, and none once those were deleted.

@@ -280,3 +280,16 @@ The 98 scripts ran six at a time on four busy cores: 91 passed at `b1fd5aae`, an
 - The download rate behind HAProxy still fails, with 2.1 to 2.2 of 5 MB/s. The age of noncurrent versions is still undecided.
 - Seven scripts on overload and memory failed at `1d857408` beside seven processes of repeated tests, and the one on a slow site also at `b1fd5aae`. Five passed with at most four scripts running.
   Those on a burst and on re-encoding failed once more, the latter with a p99 of 1,008 ms, and passed with two. They need a run on an idle machine.
+## Erasure by key, duplicate rewrites and retentions
+
+No check lost an object. [Three locations kept names](bug-erasure-left-names-behind.md), [a large search never began](bug-large-index-search-never-began.md), and
+[a retention ended 0.57 s early](bug-small-clock-steps-ended-retentions.md#a-retention-that-begins-during-a-step).
+
+**The intermittent test of a second erasure was no loss.** It fails the writes of the index's log, and a node avoids drives on which its writes fail. The node that led both stores therefore sometimes stopped the log of
+control too. The recovered row then named a deleted table, the search of the index moved all records, and the extent was deleted before a second table. In all 6 such runs of 26, every object read back.
+The first guess, the failing checkpoints of control, was wrong: 5 of 17 runs took that path without them. With separate leaders, 18 of 18 passed, and both mutations of the incarnation are detected.
+
+In virtual time, these passed, each with a compaction or a read after the deletion of the extent: a repacker that is paused until its output has lost names; two repackers of one input, with an erasure and with a recovery
+of their lost relocations; a paused maintainer with an older table; control restored during and after the replacement of a table; a rewrite that spans a recovery; tables of a site outage. Each ran only one to three times.
+
+Twelve tests of the default run passed 10 to 12 times each, on four cores of a machine with a load above 200. Fifty runs did not fit. Only the search for names with a feed, a replication and an inventory ran on real processes.

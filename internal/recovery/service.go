@@ -123,18 +123,21 @@ func Serve(config Config) *Service {
 // RemoveScratchDirectory removes the rows that a restoration has left because its process ended.
 func (s *Service) RemoveScratchDirectory() error {
 	directory := filepath.Join(s.config.Directory, scratchDirectoryName)
-	if _, err := s.config.FS.Stat(directory); errors.Is(err, os.ErrNotExist) {
-		return nil
+	if _, err := s.config.FS.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		if !s.isRestoring.CompareAndSwap(false, true) {
+			return errConcurrentRecovery
+		}
+		defer s.isRestoring.Store(false)
+		if err := s.config.FS.RemoveAll(directory); err != nil {
+			return err
+		}
 	}
-	if !s.isRestoring.CompareAndSwap(false, true) {
-		return errConcurrentRecovery
-	}
-	defer s.isRestoring.Store(false)
+	// A restoration that has ended has removed the directory without a sync, so a power loss could bring it back.
 	parent, err := s.config.FS.OpenDir(s.config.Directory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.config.FS.RemoveAll(directory), parent.Sync(), parent.Close())
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (s *Service) findHost(name string) (Store, *replication.Host, error) {

@@ -217,7 +217,8 @@ func (f *keyErasureFixture) requireErasure() {
 func (f *keyErasureFixture) requireUnrecoverable() {
 	f.t.Helper()
 	if foundCount, isDecrypted := f.attemptRecovery(); foundCount > 0 || isDecrypted {
-		f.t.Fatalf("after the erasure, the drives yield %d names and wrapped keys, and the content: %t", foundCount, isDecrypted)
+		paths, err := clustersearch.FindText(f.Cluster, f.erasedTexts[0])
+		f.t.Fatalf("after the erasure, the drives yield %d names and wrapped keys, and the content: %t; the first is in %q (error %v)", foundCount, isDecrypted, paths, err)
 	}
 }
 
