@@ -4,7 +4,7 @@ linters:
   enable: [depguard, errorlint, misspell, unconvert]
   settings:
     depguard:
-      # One rule for each layer of docs/architecture.md: the layers below it may not import it.
+      # One rule for each layer of internal/node/doc.go: the layers below it may not import it.
       rules:
         processes:
           list-mode: lax

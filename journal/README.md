@@ -464,3 +464,4 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Intermittent tests of 0.5.0](intermittent-tests-0.5.0.md)
 - [The change feed](change-feed.md)
+- [Measurements that the manual of earlier releases quoted](manual-measurements.md)

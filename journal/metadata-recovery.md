@@ -70,7 +70,7 @@ That figure suggested a bottleneck in the recovery, and a profile found none. Ro
 scans for snapshots 12%, the new checkpoints 8%, and page faults 20%. The nine replicas had simply shared their cores.
 
 Committing 200 million entries at that rate takes 78 minutes, so the benchmark writes checkpoints and a log directly: about 11 s on 39 machines. The first run
-recovered those. The next two recovered the checkpoints that the recovered cluster had written. [The manual](../docs/recovery.md#duration) has the hardware.
+recovered those. The next two recovered the checkpoints that the recovered cluster had written. [The manual](manual-measurements.md) has the hardware.
 
 | Run | Ranges per restoring node | Control and catalog | Until the cluster serves | Entries/s | Entries compared |
 | --- | --- | --- | --- | --- | --- |

@@ -160,7 +160,7 @@ At 3,000 PUT/s, the leader of the busy range gets SIGKILL during six steps of 1 
 
 ### Overload
 
-[`test/overload`](../docs/flow-control.md#checking-it) offers the main job at twice the peak of one resource for 60 s, on tmpfs, with uniform reads and 20 ms between
+[`test/overload`](../internal/flow/doc.go) offers the main job at twice the peak of one resource for 60 s, on tmpfs, with uniform reads and 20 ms between
 sites. Each cell has two runs on a busy machine, whose other load changed the capacity of the gateway's core. Every GET succeeded, and no request failed other than with `SlowDown`.
 
 | Limit | Goodput, % of the peak | PUT/s at the peak | PUT/s | PUT p99, ms | Slowest success, s | Peak RSS of a node, MiB |

@@ -84,7 +84,7 @@ ListMultipartUploads 10%, DeleteObjects 9%, and range GETs and listings of prefi
 
 ### Latency of each operation in 0.2.0
 
-Recorded in commit `52608be`, with the [same method](../docs/s3-compatibility.md#latency-of-each-operation) on another machine.
+Recorded in commit `52608be`, with the [same method](manual-measurements.md) on another machine.
 
 | Operation | 4 KiB | 160 KB | 4 MiB | 64 MiB |
 | --- | --- | --- | --- | --- |

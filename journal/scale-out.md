@@ -195,7 +195,7 @@ and one of the 108 machines, a gateway, did not start.
 **The target of 80,000 PUT/s within the objective is narrowly missed.** The cluster acknowledged 79,600 PUT/s, or
 12.7 GB/s, on one prefix, and the date change is not visible. One gateway, whose host withheld 1.7 of its 4 cores,
 had every failed request, and missed all of its PUTs, 0.47% of the total. The other 212 had 98.9% within 250 ms, and nine of them had 38% of their late PUTs.
-That gateway's backlog outgrew the client's timeout; [admission by delay](../docs/architecture.md#overload) was added for it, and has run on 57 machines only.
+That gateway's backlog outgrew the client's timeout; [admission by delay](../docs/flow-control.md) was added for it, and has run on 57 machines only.
 
 The highest rate within the objective, per core, is 30 PUT/s on 60 machines, 27 on 102 and 29 on 1,000, which meets the target of at most 20% less.
 

@@ -42,7 +42,7 @@ of one gateway, which was then replaced. In the second, a host withheld 0.8 core
 | 14,000 | 244; 231; 231; 170 | 52.87; 63.39; 60.87; 96.38 | 549; 389; 504; 182 | 0 of 4 |
 
 At 11,000 PUT/s the mean [stages](../docs/monitoring.md#stages-of-an-upload) of a small PUT are: receive 1 ms, batch 39, send 18, sync 31 and commit 58.
-PUTs above 1 MiB are [paced](../docs/flow-control.md#scheduling); their p50 is 340 ms and their p99 1.6 to 1.8 s.
+PUTs above 1 MiB are [paced](../internal/flow/doc.go); their p50 is 340 ms and their p99 1.6 to 1.8 s.
 
 At 5,000 PUT/s the servers take 4,900 to 5,000 µs of processor time per PUT: about 2,400 on gateways, 1,850 on storage and 700 on the index.
 At 11,000 PUT/s they take 3,300 to 3,450 µs.
@@ -278,7 +278,7 @@ On the 102 nodes, object extents take 1.787 bytes per byte, the drives' own file
 so two smaller or slower runs gave 1.801 and 1.800. The latter fell to 1.790 once its logs had expired, with `checkpoint_period` at 20 s.
 
 Moving one byte reads 2.9 bytes, writes 1.8 and sends 3.9 between nodes. It took 2 to 48 CPU seconds per GB of photos in five runs.
-These are p99 in ms before / during [paced](../docs/flow-control.md#scheduling) repacking, on 12 nodes at hard-disk speed with `-rate 30 -duration 15s -client-rate 100 -window 60s -node-bandwidth 60MB`.
+These are p99 in ms before / during [paced](../internal/flow/doc.go) repacking, on 12 nodes at hard-disk speed with `-rate 30 -duration 15s -client-rate 100 -window 60s -node-bandwidth 60MB`.
 Semicolons separate runs, of which two at a time shared 12 cores.
 
 | Further flags | PUT | GET | Repacker's writes, MB/s |

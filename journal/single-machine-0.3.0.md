@@ -74,7 +74,7 @@ last upload ends, and 0.3.0 makes large uploads wait for small ones, which adds 
 
 ## Phones
 
-One gateway with the default `memory_limit` of 1 GiB serves 2,000 uploads and 2,000 downloads by [phones](../docs/benchmarking.md#phones), with a mean of about 80 KB/s,
+One gateway with the default `memory_limit` of 1 GiB serves 2,000 uploads and 2,000 downloads by [phones](../internal/bench/doc.go), with a mean of about 80 KB/s,
 beside fast clients that run the main job at 200 PUT/s. Runs last 20 s, on tmpfs, with 20 ms between sites, on a build just before `59a834d`.
 
 ```sh
@@ -104,7 +104,7 @@ Use an ECDSA certificate: RSA 2048 [costs more](slow-clients.md). A TLS 1.3 sess
 
 ## Overload
 
-[`test/measure overload`](../docs/flow-control.md#checking-it) offers the main job at twice the peak of one resource for 60 s, on tmpfs, with uniform reads and 20 ms between
+[`test/measure overload`](../internal/flow/doc.go) offers the main job at twice the peak of one resource for 60 s, on tmpfs, with uniform reads and 20 ms between
 sites. The four cases ran side by side, at `9c98182`. Every GET succeeded, and no request failed other than with `SlowDown`.
 
 | Limit | Goodput, % of the peak | PUT/s at the peak | PUT/s | PUT p99, ms | GET p99, ms | Slowest request, s | Highest RSS, MiB |

@@ -1,13 +1,3 @@
-// Package erasure defines the erasure codes of extents and the durability rule. It performs no I/O.
-//
-// Invariants:
-//  1. Geometry.IsDurable is the only implementation of the durability rule: for every site, at least
-//     k+1 shards are synced outside that site.
-//  2. With local parity, slots 3t to 3t+2 form a triple, one slot per site, in which each shard is
-//     determined by the others. Any k slots that include no complete triple determine the stripe.
-//     With Reed-Solomon, any k slots do.
-//  3. A column that holds the same byte in every slot is a code word (a constant polynomial), so
-//     reconstruction also reproduces replicated fields such as unit headers.
 package erasure
 
 import (

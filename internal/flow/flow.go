@@ -1,17 +1,3 @@
-// Package flow is the flow control of a gateway. It decides, and its callers do the I/O.
-// docs/flow-control.md describes the design.
-//
-// A Limiter refuses work for load. Each resource has one: the processors, small writes, bulk
-// writes, drive reads, and every busy index range. The other types schedule admitted work and
-// never refuse it: StripeBatcher, LinkWindow, Hedger and BatchQueue. Memory bounds the bytes that requests
-// hold, and refuses requests while it is exhausted.
-//
-// Invariants:
-//  1. A resource is overloaded when its queue delay has exceeded its target for a period without
-//     decreasing, and exceeds it by a margin.
-//     A stall completes no work and its backlog then decreases, so it is no overload.
-//  2. A Limiter refuses nothing unless its resource is overloaded.
-//  3. No decision of this package affects durability or consistency.
 package flow
 
 import (

@@ -1,14 +1,3 @@
-// Package index is the client of the ordered key index. The index is divided into ranges, each a
-// Raft group of nine stores; indexserver is the store, and rangestate the state machine.
-//
-// Invariants:
-//  1. A mutation keeps one identity (writer, sequence, epoch) through all of its attempts, and the
-//     watermark passes its sequence only after the call has returned (I7).
-//  2. After an attempt with an unknown outcome, only a result that the range stored, or a refusal
-//     that is permanent, ends the call with an error other than ErrOutcomeUnknown.
-//  3. Routes are only a cache: every range checks that it owns the key (I6).
-//  4. A scan continues at the key that the previous range returned, so it neither repeats nor
-//     skips a key, and it fails if a range does not answer (I8).
 package index
 
 import (

@@ -1,9 +1,3 @@
-// Package node assembles the roles of one process.
-//
-// Invariants:
-//  1. Start never waits for another node, so the nodes of a cluster start in any order.
-//  2. A failed drive or store is reported to control and retried; it does not end the process.
-//  3. Fault injection exists only if the cluster file has a development table.
 package node
 
 import (

@@ -1,11 +1,3 @@
-// Package object implements object operations on top of extents and the index.
-//
-// Invariants:
-//  1. Data first, index second, acknowledgment last. The index commit is the linearization point.
-//  2. This package never deletes data. After a failure, the collector reclaims what is unreferenced.
-//  3. A mutation whose outcome is unknown is never issued again.
-//  4. Locators never cross keys: a copy writes new bytes.
-//  5. Object bytes in memory are bounded by twice Config.BufferBytes and 16 KiB per request, whatever the object sizes.
 package object
 
 import (

@@ -1,12 +1,3 @@
-// Package placement decides which drives and nodes hold what. It performs no I/O, and all
-// randomness is injected.
-//
-// Invariants:
-//  1. A placement group is an ordered list of distinct drives, and slot i is in site i mod 3.
-//  2. A voter set (the control group or an index cell) is nine distinct nodes, and member i is in
-//     site i mod 3.
-//  3. The choice of voters is a deterministic function of the set of candidates, so every node
-//     derives the same initial voters from the same configuration.
 package placement
 
 import (

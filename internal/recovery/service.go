@@ -1,13 +1,3 @@
-// Package recovery restores the index and control from the recovery extents of package backup, and copies
-// deleted objects back (I16). A Client, which has the administrator's certificate, plans the work. The Service
-// of each node does it, so the rows of the index never pass through the Client's machine in a recovery.
-//
-// Invariants:
-//  1. Keys are recovered only if their group cannot have a quorum, even with every store that does not answer.
-//  2. A store that restores a group replaces only an abandoned or a removed replica. Any other keeps its rows until
-//     it retires in favor of the new group, and no store is deleted.
-//  3. The new groups have a new incarnation, and reject every epoch that was used before.
-//  4. Deletions are suspended before a recovered group serves, and until an operator releases them.
 package recovery
 
 import (

@@ -89,7 +89,7 @@ func (h *Host) ReadAnyReplicaAsync(groupID uint64, readSet ReadSet, done func(er
 //  4. If no unapplied command affects the read, the applied rows are its result. Otherwise the read waits
 //     until the last such command is applied or overwritten. Only this step and step 3 need a leader.
 //
-// See docs/replication.md for the argument, and journal/quorum-reads.md.
+// See the package comment for the argument, and journal/quorum-reads.md.
 type quorumReader struct {
 	replica         *replica
 	positionPolls   []*positionPoll

@@ -2,7 +2,7 @@ package s3
 
 import "time"
 
-// The limits of the S3 API. docs/s3-compatibility.md states each one; object sizes are in package object.
+// The limits of the S3 API. docs/s3-compatibility.md or doc.go states each one; object sizes are in package object.
 const (
 	maxKeyBytes          = 1024
 	maxUserMetadataBytes = 2 << 10

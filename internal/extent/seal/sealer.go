@@ -1,4 +1,3 @@
-// Package seal records the final length of extents, and finds it for those whose writer has died.
 package seal
 
 import (

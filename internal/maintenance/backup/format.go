@@ -1,19 +1,3 @@
-// Package backup keeps checkpoints and a change log of the index and of control in recovery extents (I16).
-//
-// Rows are opaque here. Every state of a key has a Position, and the positions of one key are totally ordered,
-// across splits and moves. The recovered value of a key is the one with the highest position, so messages
-// may be repeated, and may be read in any order. Voters that are restored from copies repeat positions, so every batch,
-// idle link and manifest also has the replication.ChangeDigest of its state, which tells the histories apart.
-//
-// Invariants:
-//  1. Only committed entries are stored, and no commit waits for this package.
-//  2. A change stays in the stores of its replicas until it is in the log. After an overflow of that buffer,
-//     the leader writes a checkpoint, and the recovery point does not advance until then.
-//  3. A manifest is written only after all its rows were read back, and replicas in two sites agree on their digest.
-//     A change is written only after they agree on its change digest.
-//  4. A recovery extent is quarantined only when every key has a checkpoint that began after its seal. The
-//     recovery points therefore cover the quarantine period.
-//  5. A checkpoint is written only after the log has all its changes, or shows a gap for them.
 package backup
 
 import (

@@ -1,25 +1,3 @@
-// Package gc reclaims the space of unreferenced records.
-//
-// Invariants:
-//  1. Every read on which a deletion rests, of the index or of control, has the agreement of replicas
-//     in two sites. A leader's answer alone only selects what to examine.
-//  2. A record is unreferenced only if one linearizable snapshot of its key shows no overlapping
-//     locator and an epoch floor above the extent's epoch. No later commit can then refer to it,
-//     however long its gateway was paused. Clocks and leases decide when to look, never the result.
-//  3. An extent is quarantined only after one complete scan finds every record unreferenced,
-//     or, if it cannot be decoded, after a scan of the whole index under raised floors does.
-//     A rewrite proves nothing by itself: the extent is measured again afterwards.
-//     A renewal of the extent's epoch voids the proof, and a quarantined extent is never renewed.
-//  4. A row is deleted only if that proof succeeds again after the quarantine. If it finds a
-//     reference, the extent is restored.
-//  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never
-//     reused. A file that is found without a row passes through a quarantine of its own.
-//  6. Every step is idempotent, so any number of nodes may collect the same extent.
-//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every name referenced,
-//     or replaces the name table by one with only those. An unnamed record is encrypted, and its key is erased with its row.
-//  8. A tombstone is written only after the proof of 4, and the deletion of the row that rests on it.
-//  9. An erased name keeps the proof of 2 only in the incarnation that made it. After a recovery, and
-//     without its name table, an extent needs the scan of the whole index, as if it could not be decoded.
 package gc
 
 import (

@@ -1,18 +1,3 @@
-// Package repack moves records into full extents with large stripes and the widest code. It is the only
-// mechanism that moves records: it also compacts sparse extents, and re-encodes those of a site outage.
-// Package gc tells it which records are referenced, and reclaims the extents that it has emptied.
-//
-// Invariants:
-//  1. The index changes only after the output is sealed, complete on every slot, and read back from
-//     the drives, with the bytes matching the checksums that the inputs stored.
-//  2. A row changes only by a compare-and-swap of its locators, under the output's epoch (I4).
-//  3. Nothing here deletes or quarantines. After any failure, each record is referenced in its input or
-//     in its output, and the other copy is ordinary garbage (I5).
-//  4. ChooseReason gives an output without garbage no reason but MERGE or NONE, except with higher Limits than
-//     those that wrote it, and a merge grows each of its inputs by half or more. The output of an outage has the
-//     reason REENCODE, which waits for the absent site. Repacking therefore ends, with
-//     probability 1 if the nodes that assess and write have different Limits.
-//  5. An output survives every loss that its inputs survive (cluster.Outage.ChooseOutputGeometry).
 package repack
 
 import (

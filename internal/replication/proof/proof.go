@@ -1,15 +1,3 @@
-// Package proof holds the rules by which witnesses prove that a restarted store was not restored from a copy.
-// It performs no I/O, and does not depend on which nodes are the witnesses of a store.
-//
-// A witness remembers the store's sync counter, and agrees if the store has that counter. Agreement alone proves
-// nothing: the witness may have been restored too, or may have been unreachable since the copy was taken. A store is
-// proved only if no quorum can have committed an entry with it that all the agreeing witnesses have missed.
-//
-//   - IsProvedByAllSites trusts no single witness, and so needs nearly all of them.
-//   - RunningWitnessCount witnesses that have not restarted were not restored. They suffice if the store has pinned
-//     them, which is its promise to acknowledge nothing while IsHiddenFrom is true.
-//
-// model_test.go checks both rules. See journal/rollback-evidence.md.
 package proof
 
 const (

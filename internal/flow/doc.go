@@ -1,0 +1,111 @@
+// Package flow is the flow control of a gateway. It decides, and its callers do the I/O.
+//
+// A Limiter refuses work for load. Each resource has one: the processors, small writes, bulk
+// writes, drive reads, and every busy index range. The other types schedule admitted work and
+// never refuse it: StripeBatcher, LinkWindow, Hedger and BatchQueue. Memory bounds the bytes that requests
+// hold, and refuses requests while it is exhausted.
+//
+// Invariants:
+//  1. A resource is overloaded when its queue delay has exceeded its target for a period without
+//     decreasing, and exceeds it by a margin.
+//     A stall completes no work and its backlog then decreases, so it is no overload.
+//  2. A Limiter refuses nothing unless its resource is overloaded.
+//  3. No decision of this package affects durability or consistency.
+//
+// # Overload
+//
+// A resource is overloaded when its queue delay has exceeded its target for 0.5 s without falling by a tenth, and
+// has reached twice the target or 0.5 s more than it. A burst is no overload, and neither is a failover: their
+// backlogs shrink. The margin spares the steady queue of clients that each await their response. The delay of
+// writes is an estimate, so an acknowledged record must also have taken two thirds of that threshold. Each gateway
+// has one limiter for each resource:
+//
+//   - Resource: write_cpu. Queue delay: The wait of a runnable goroutine. Target: 50 ms. Refuses: Other requests
+//     than GET and HEAD.
+//   - Resource: read_cpu. Queue delay: The same. Target: 250 ms. Refuses: GET and HEAD.
+//   - Resource: small_writes. Queue delay: Unacknowledged bytes divided by the throughput of links and drives.
+//     Target: 500 ms. Refuses: Uploads below 1 MiB.
+//   - Resource: bulk_writes. Queue delay: The same for large records, plus that of small ones; zero if there are
+//     no small uploads. Target: 1 s. Refuses: Other uploads.
+//   - Resource: reads. Queue delay: Awaited bytes divided by the read throughput. Target: 1 s. Refuses: GETs of
+//     object bytes, unless the gateway has cached them.
+//   - Resource: index_range, one for each range. Queue delay: The wait for range_write_limit, and the part of the
+//     commit latency that a queue causes. Target: 40 ms. Refuses: Uploads and deletes in that range.
+//
+// Reads have the higher targets, so writes are refused first. A range gets 3 s in place of 0.5 s to split, unless
+// it is at its write limit and its leader reports that a split would not help.
+//
+// Slow commits are not always a queue. The leader reports at most 1 ms of latency for each mutation that its store
+// has in progress. A gateway counts what exceeds 250 ms or, once the latency has been constant for 1.6 s, what
+// exceeds that latency by a quarter. An attempt that the leader could not commit in time counts too.
+//
+// An overloaded resource admits its measured throughput, a little more while the delay is below the target, and
+// down to half while it is above. After 5 s without a queue, the rate multiplies. It limits a rate and not the
+// requests in progress, so a slow client occupies no share. The overload ends after 2 s without a refusal or, for
+// writes, after 0.1 s without work. While small_writes is overloaded, bulk_writes begins its overload at the first
+// delay above its target, and does not end it.
+//
+//   - Fairness. Every active access key is guaranteed an equal share of the rate, and may use what others leave. A
+//     range is shared between top-level prefixes or, if one key takes nearly all of its writes, between keys.
+//     Names are hashed into 64 classes, so one in 64 shares the refusals of a hot one.
+//   - The backlog at the onset. A record or a commit that was admitted before the overload was known fails once it
+//     has waited 1 s longer than the target. Only such a commit is refused after its shards were written. A GET
+//     that has sent nothing fails if a drive has not started its read within 2 s, or finished it within 4 s.
+//   - Abandoned reads leave the queues of the drives: those of such a GET, of a client that has disconnected, and
+//     those that a hedge has replaced.
+//   - Buffer memory is a bound, with a rule of its own: new requests are refused while others wait 250 ms for it,
+//     and after a wait of 5 s.
+//
+// # Scheduling
+//
+// These decisions only reorder admitted work.
+//
+// Decision, and rule:
+//   - Closing a stripe: At 4 MiB, with most of the concurrent uploads, or after 28 ms. Queues and hard disks
+//     lengthen that to 45 ms, which saves processor time and seeks. A lone upload does not wait. Under load, large
+//     records fill small stripes, and wait up to 540 ms for that.
+//   - Write windows: About 200 ms of throughput is in flight, and at most what queues for 120 ms in the network.
+//     Drives that fall behind get fewer and larger stripes.
+//   - Slow machines: A machine is slow while it often answers later than the others of its site. Writers prefer
+//     groups in which slow machines cannot delay a stripe, and control allocates extents in groups with few of
+//     them.
+//   - Hedging: A late read also asks the rest of its triple, and later any drives that decode it. The earliest
+//     hedges add at most a fifth to the requests, and stop when all machines have queues.
+//   - Background work: It takes the bandwidth that clients leave: each node lowers its rate with a site when
+//     probes wait over 20 ms. On a saturated link, rebuilds keep the rate that rebuild_deadline needs, at margin 0
+//     at least 4 MiB/s, and other work 128 KiB/s per node. Rebuilds get most of the time that clients leave at a
+//     drive.
+//   - Objects above 1 MiB: Their window causes about 20 ms of queue delay beside small objects. After 0.5 s they
+//     may also transfer as many bytes as small objects do.
+//   - Index batches: See "Congestion" in package index.
+//
+// # Slow sites
+//
+// If one site answers late for 0.6 s while both others do not, a gateway reads and writes without it, as in an
+// outage, and health shows SITE_SLOW. Beside large objects, or after congestion of another site, that takes 4 s.
+// It tries the site again after 15 s, and then at doubling intervals of up to 8 minutes; each failed attempt
+// delays its PUTs for about a second. It returns at once if another site fails or becomes congested. If all sites
+// are congested, it keeps all three and refuses the excess.
+//
+// # Limits
+//
+//   - Under an overload of processors, links or drives, admitted PUTs take about a second and GETs up to 2 s,
+//     which is outside the latency objective. A video can take more than 5 s to download, or to upload if it
+//     arrives before the overload is detected.
+//   - Each gateway admits 1 MB/s of reads until some complete late. If small objects overload the drives below
+//     that rate, the excess is refused only after 2 s.
+//   - In an overload, nearly every multipart upload has a part refused, and succeeds only if the client retries.
+//   - A client that retries SlowDown without a backoff spends the gateway's processors on refusals.
+//
+// # Checking it
+//
+//	go build -o /tmp/tristore ./cmd/tristore
+//	go run ./test/measure overload -executable /tmp/tristore -data-dir /dev/shm/overload -resource link   # or cpu, drives, range, reads
+//
+// The command limits one resource, measures its peak, and offers twice that for 60 s, with each node's memory
+// capped at 1 GiB. It fails unless goodput is 90% of the peak, 99% of small GETs succeed, no request fails other
+// than with SlowDown, and none that succeeds takes over 5 s. With -load-factor 10 -recovery 20s, it instead
+// requires 80% of the peak, and the latency objective from 10 s after the overload. It needs taskset, prlimit and
+// up to 25 GB of space. The journal (journal/single-machine-0.3.0.md) has the results of release 0.3.0. As root,
+// go test -tags namespaces ./test/network checks an overload and a slow site on real TCP with shaped links.
+package flow

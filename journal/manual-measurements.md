@@ -1,0 +1,48 @@
+# Measurements that the manual of earlier releases quoted
+
+These figures were not repeated for 0.5.0.
+
+## Duration
+
+200 million entries in four cells took 113, 181 and 126 s in three runs, from the start of the command until the cluster served.
+At those rates, 25 billion entries take 3.9, 6.3 and 4.4 hours in four cells; that size was not measured. Cells recover in parallel, and the slowest node decides.
+Only the third run had the present assignment of ranges to nodes; in the second, one slow machine restored five ranges instead of three.
+
+| | |
+| --- | --- |
+| Hardware | 39 virtual machines with 4 AMD EPYC cores of varying speed, one virtual disk and all roles; 20 ms between sites; network tunnels use the same cores |
+| Data | Synthetic photo entries without object bytes, in 108 ranges, 23 GB per replica. In the first run, 5% were only in the change log. The recovery extents had just been written. |
+| Cost | About 3 µs of CPU per entry on each of its nine voters. Each restoring node also reads the whole retained log. |
+
+`test/measure restore` writes the checkpoints and the log, and afterwards compares every entry's name, size, ETag and time:
+
+```sh
+go run ./test/measure restore -executable bin/tristore -data-dir /tmp/restore -entries 5000000  # All steps, on one machine.
+go run ./test/measure restore -config cluster.toml -entries 200000000 -ranges 108 -load         # On an empty, disposable cluster.
+go run ./test/measure restore -config cluster.toml -entries 200000000 -ranges 108 -check        # After its recovery.
+```
+
+## Balance of index cells
+
+In a simulation of release 0.2.0, with 48 busy and 96 idle ranges under load, the cells are within 7% of their mean load and 6% of their mean size from 30 s after a second or a third cell is added (averages over 30 s, worst of three runs). Ranges are not divided for balance, so cells with few busy ranges can differ by one range's load.
+
+## Latency of each operation
+
+Commit `45f8fd5`. One request at a time, through the 12 gateways of a development cluster in turn, with 20 ms between sites. Medians of 12
+requests on an idle 32-core AMD EPYC virtual machine:
+`go test ./test/s3 -run '^$' -bench Operations -benchtime 12x -site-rtt 20ms`.
+
+| Operation | 4 KiB | 160 KB | 4 MiB | 64 MiB |
+| --- | --- | --- | --- | --- |
+| PutObject | 70 ms | 69 ms | 81 ms | 173 ms |
+| GetObject | 66 ms | 23 ms | 49 ms | 100 ms |
+| CopyObject | 89 ms | 90 ms | 118 ms | 206 ms |
+
+| Operation | Median |
+| --- | --- |
+| HeadObject; any listing of objects, uploads or parts, up to 1,000 entries | 23 to 26 ms |
+| DeleteObject, a range GET, HeadBucket, Create and AbortMultipartUpload | 43 to 46 ms |
+| CompleteMultipartUpload, copy onto itself | 67 ms |
+| DeleteObjects, 1,000 keys | 72 ms |
+| UploadPart; UploadPartCopy, 8 MiB | 79 ms; 123 ms |
+| CreateBucket; DeleteBucket | 88 ms; 442 ms |
