@@ -293,3 +293,25 @@ In virtual time, these passed, each with a compaction or a read after the deleti
 of their lost relocations; a paused maintainer with an older table; control restored during and after the replacement of a table; a rewrite that spans a recovery; tables of a site outage. Each ran only one to three times.
 
 Twelve tests of the default run passed 10 to 12 times each, on four cores of a machine with a load above 200. Fifty runs did not fit. Only the search for names with a feed, a replication and an inventory ran on real processes.
+
+## Witnesses on other nodes, and the replacement of voters
+
+Reading the code gave four finds, each first shown in virtual time or in control's model:
+
+- [A deposed leader acknowledged a lost write](bug-delegated-snapshot-acknowledged-another-entry.md) after a delegated snapshot.
+- A wait of two minutes for witnesses restarted every blocked store, and a clean restart could block where SIGKILL served; see [node-witnesses.md](node-witnesses.md).
+- [A machine that kept failing was never replaced](voter-return-delay.md#a-voter-that-returns-later).
+
+| Check | Result |
+| --- | --- |
+| Six voters restored from a random moment of a change of witnesses, with stale and restarted witnesses | No leader in 100 seeds. With a read quorum of one, 17 of 30 seeds elect one. The first two versions of this test missed that mutation: delayed writes updated the stale registers. |
+| A site and a rack fail, for each site in turn, with 9, 12 and 42 machines | Writes resume within 0.5 s |
+| A rolling restart in that state, with 9, 12, 15, 18 and 42 machines | Only 12 blocked, which is fixed |
+| Real processes, 9 voters without drives and 12 storage nodes: SIGTERM one by one, then all or all but one voter start; a power loss in an outage; six voters restart in an outage | Service resumed unaided each time. The model of Object Lock then failed on a refusal 12.9 s after a retention date, so the history was not checked. The cause is unknown. |
+| The same cluster with `permanent_witnesses` at 150 PUT/s, and staggered crashes of two sites' voters | Ready 1.3 and 0.9 s after the second crash; the history is correct |
+| Upgrade from 0.4.0 and rollback under load | Pass |
+| Fault schedule 2, twice on overloaded cores | Correct histories, but `ERASURE_OVERDUE` outlasted the three minutes for convergence. The cause is unknown. |
+
+A default `voter_replacement_delay` for every third seed had removed the replacement of voters from half of the default schedules, and from the only one with erasure. It is now a further schedule.
+
+Only read, and not run: stop records beside hung, unmounted or corrupt drives, and a delegate with a wrong row. One hung drive silences its node as a stop witness, and so does one corrupt record on a node with one or two drives.
