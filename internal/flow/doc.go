@@ -18,19 +18,7 @@
 // has reached twice the target or 0.5 s more than it. A burst is no overload, and neither is a failover: their
 // backlogs shrink. The margin spares the steady queue of clients that each await their response. The delay of
 // writes is an estimate, so an acknowledged record must also have taken two thirds of that threshold. Each gateway
-// has one limiter for each resource:
-//
-//   - Resource: write_cpu. Queue delay: The wait of a runnable goroutine. Target: 50 ms. Refuses: Other requests
-//     than GET and HEAD.
-//   - Resource: read_cpu. Queue delay: The same. Target: 250 ms. Refuses: GET and HEAD.
-//   - Resource: small_writes. Queue delay: Unacknowledged bytes divided by the throughput of links and drives.
-//     Target: 500 ms. Refuses: Uploads below 1 MiB.
-//   - Resource: bulk_writes. Queue delay: The same for large records, plus that of small ones; zero if there are
-//     no small uploads. Target: 1 s. Refuses: Other uploads.
-//   - Resource: reads. Queue delay: Awaited bytes divided by the read throughput. Target: 1 s. Refuses: GETs of
-//     object bytes, unless the gateway has cached them.
-//   - Resource: index_range, one for each range. Queue delay: The wait for range_write_limit, and the part of the
-//     commit latency that a queue causes. Target: 40 ms. Refuses: Uploads and deletes in that range.
+// has one limiter for each resource; docs/flow-control.md lists them with their targets.
 //
 // Reads have the higher targets, so writes are refused first. A range gets 3 s in place of 0.5 s to split, unless
 // it is at its write limit and its leader reports that a split would not help.
@@ -78,24 +66,6 @@
 //   - Objects above 1 MiB: Their window causes about 20 ms of queue delay beside small objects. After 0.5 s they
 //     may also transfer as many bytes as small objects do.
 //   - Index batches: See "Congestion" in package index.
-//
-// # Slow sites
-//
-// If one site answers late for 0.6 s while both others do not, a gateway reads and writes without it, as in an
-// outage, and health shows SITE_SLOW. Beside large objects, or after congestion of another site, that takes 4 s.
-// It tries the site again after 15 s, and then at doubling intervals of up to 8 minutes; each failed attempt
-// delays its PUTs for about a second. It returns at once if another site fails or becomes congested. If all sites
-// are congested, it keeps all three and refuses the excess.
-//
-// # Limits
-//
-//   - Under an overload of processors, links or drives, admitted PUTs take about a second and GETs up to 2 s,
-//     which is outside the latency objective. A video can take more than 5 s to download, or to upload if it
-//     arrives before the overload is detected.
-//   - Each gateway admits 1 MB/s of reads until some complete late. If small objects overload the drives below
-//     that rate, the excess is refused only after 2 s.
-//   - In an overload, nearly every multipart upload has a part refused, and succeeds only if the client retries.
-//   - A client that retries SlowDown without a backoff spends the gateway's processors on refusals.
 //
 // # Checking it
 //

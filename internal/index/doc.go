@@ -16,31 +16,7 @@
 // by 8,000, and its reads per second divided by 62,500. A load of 1 is what one store should lead. A gateway
 // counts for at most 200 messages per second, because its batches grow instead.
 //
-// A range has a capacity for writes, the lower of range_write_limit and 40,000 per second, and one for reads,
-// 80,000 per second. Either is lower if the range would receive 3,200 messages per second before it reaches that
-// rate.
-//
-// # When ranges split
-//
-//   - Reason: Load. Trigger: Offered writes, or GETs and listings, above 80% of capacity for 0.5 s, or above twice
-//     the capacity for 0.3 s. Result: Up to 64 ranges, each planned at half of capacity; more of them if few keys
-//     were sampled, or to give every store the same number.
-//   - Reason: Size. Trigger: A range that takes writes exceeds range_max_bytes. Result: Ranges of about half that
-//     size.
-//   - Reason: Pre-split. Trigger: A busy range is one of several that share a date. Result: The same boundary in
-//     the next day's prefix, with the same cell and leader.
-//   - Reason: Manual. Trigger: An operator's request. Result: A range at each given key.
-//
-// A split moves no data, and gateways hold and retry their commits meanwhile. Ranges never merge.
-//
-// Pre-splitting takes the date from the keys, not from a clock. disable_presplit turns it off. The first date in
-// the key counts:
-//
-// Spelling, and examples:
-//   - Year first, with /, - or ., padded or not: 2027/01/08, 2027-1-8.
-//   - Year first, with _ or nothing: 2027_01_08, 20270108.
-//   - Year last, with /, - or .: 08.01.2027, 01-08-2027; an ambiguous date is split under both readings.
-//   - Hive partitions: year=2027/month=01/day=08.
+// docs/index.md has a range's capacity and the triggers of a split.
 //
 // # Leaders and cells
 //
@@ -78,9 +54,8 @@
 // # Memory
 //
 // Each PUT looks up the key's previous row on the leader. That reads nothing from the drive while the block cache
-// holds the bloom filters of the keys being written: 1.25 bytes per entry of the busy ranges that the store leads.
-// Otherwise the store stops using the lowest level's filters, and reads about 6 KB per PUT. The block cache is an
-// eighth of memory_limit, less the memtables. An idle range takes about 6 KB on each store.
+// holds the bloom filters of the keys being written. Otherwise the store stops using the lowest level's filters.
+// docs/configuration.md has the sizes.
 //
 // # Limits
 //

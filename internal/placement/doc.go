@@ -19,30 +19,6 @@
 // quarantine_period, so destinations are chosen by their reported free space, less the pending copies. A move of
 // the rebalancer takes at most half of the space that its destination has for clients.
 //
-// # Planning
-//
-// tristore plan runs the cluster's placement code on a topology, given by --config or by counts. With counts,
-// every machine has the index role; 39 index machines would form four cells:
-//
-//	$ tristore plan --nodes-per-site 300 --drives-per-node 10 --drive-size 1TB --put-rate 160
-//	Code                          84+60 in 500 placement groups
-//	  Until repacked              18+18 in 500 placement groups
-//	Index cells                   93
-//	Capacity                      5.12 PB usable of 9 PB raw, before reserves
-//	  Overhead                    3.68 PB of parity, 28.4 TB of padding and checksums
-//	  Repacking backlog           up to 1.11 TB; with the quarantine it occupies 8.31 TB raw
-//	Tolerates                     any 19 drives, or any site and any 12 more drives, once fully written
-//	Scenario                      one site is down and 150 random drives of the others fail at once
-//	  Any object unreadable       0.035% in 100000 trials; 0.0299% by formula
-//	  Any not yet repacked        0.0643% by formula
-//	  Expected share of objects   6e-07
-//	  Rebuild                     4h41m52s, with 46.5 Gbit/s in each direction between sites
-//	  The same with all sites up  3h22m55s, with 49.3 Gbit/s in each direction between sites
-//	Rebuild of one drive          50m44s, with 1.31 Gbit/s in each direction between sites
-//	Rebuild of a site             5h31m9s, with 604 Gbit/s in each direction between sites
-//	  Within rebuild_deadline     7.0d, with 19.8 Gbit/s in each direction between sites
-//
-// The figures are for repacked objects of --object-size (160 KB). Rebuild times are lower bounds, for full drives
-// that each spare --repair-rate (48 MiB/s). Links are unlimited without --repair-link-rate and
-// --repair-inter-site-rate; Performance has examples.
+// Rebalancing follows the bytes of each slot. For an hour after a slot has lost 2.5% of the mean drive's load, it
+// moves a slot only if that also evens out the sizes of the drives' groups, as it does for added drives.
 package placement

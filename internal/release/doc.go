@@ -8,11 +8,5 @@
 //  3. It writes or sends the addition only if cluster.Map.Supports that version, and accepts it always,
 //     because another node may learn of the new cluster version first.
 //
-// # The cluster version
-//
-// New formats and commands stay unused until the cluster version advances. Unless it is held, that happens as soon
-// as every node that is not removed has reported the new binary; a node that is down holds it back. It never
-// decreases. status shows it, nodes shows each release, and tristore version shows what a binary supports. A
-// binary that cannot run at the cluster version, or is older than its stores, exits with a message that names both
-// versions. So do its admin recover and admin undelete: install the new binary wherever you run tristore admin.
+// "Upgrade" in docs/operations.md says when the cluster version advances.
 package release

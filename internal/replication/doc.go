@@ -23,63 +23,9 @@
 //  5. Voters change only by same-site swaps in joint consensus, after the learners have caught up.
 //  6. A replica is deleted only on the evidence of a committed descriptor that has removed it.
 //
-// # Responses to faults
+// docs/replication.md lists the response to each fault.
 //
-// Event, and response:
-//   - A leader's node dies, pauses or is cut off: Ranges with requests elect new leaders in about 0.25 s. Idle
-//     ranges and control do so after 1 s of silence, or after 0.4 s if its address refuses connections.
-//   - A leader's disk or link is slow: It hands off its groups that have requests once its latency has exceeded
-//     twice its peers' plus 60 ms for 0.5 s, and declines new ones until 5 s after that ends.
-//   - A leader stalls often, or its disk takes 10 ms more than twice its better peers': The same, after about 0.5
-//     s. It prefers an idle store of its site as the successor.
-//   - A group is offered more than it commits: The leader keeps less than a second of work in its log, and refuses
-//     the rest. After three failovers or hand-offs in 5 s, only a dead leader is replaced for 10 to 30 s.
-//   - The control leader has heard fewer voters than another voter for 3 s: It hands off its leadership to that
-//     voter.
-//   - An index leader has not reached control for 5 s, and another voter has: It hands off its leaderships, so
-//     that the change log continues.
-//   - A node shuts down: It hands off its leaderships first.
-//   - A node restarts: Each replica polls the other voters' terms before it takes part, and is unconfirmed until
-//     it applies a new entry.
-//   - A store was rolled back: Its witnesses contradict it, and it is moved to corrupt/ and starts empty. One
-//     undetected rollback per group at a time is tolerated too.
-//   - A leader lacks an entry that a replica knows to be committed: The replica is contradicted.
-//   - A store is empty: It has a new identity. Its replicas join as learners and replace the old ones.
-//   - A store belongs to another cluster, node or role: It fails alone and keeps its rows. Messages, descriptors
-//     and snapshots of another cluster are ignored. See docs/operations.md.
-//   - Another directory is mounted over an open store: The store fails within 1 s, or when it next syncs, opens,
-//     creates or removes a file. It acknowledges no further sync.
-//   - A WAL of an open store is deleted, replaced, truncated or rolled back: The next sync finds that, and is not
-//     acknowledged. The store flushes its memtables, fails, and reopens with all its rows.
-//   - A table, MANIFEST or marker of an open store is deleted, replaced or truncated: The store checks 1,024 files
-//     a second, and fails. If it then lacks rows, it is moved to corrupt/ and starts empty.
-//   - A replica is told of its removal: It logs that and stops. It deletes its rows only when, for each of its
-//     keys, a quorum of the present voters report verified replicas. One suffices for a range that split off and
-//     still has this store as a member, because it then sends a snapshot. If their history conflicts with its own,
-//     it becomes contradicted.
-//   - A read, write, sync or compaction fails, or the directory is deleted: The store stops and acknowledges
-//     nothing more. The process continues, a spare takes the node's votes, and the store is reopened every 2 s.
-//   - The index drive hangs during a start: The node starts without its stores, after 10 s if it cannot read the
-//     directory, and otherwise after 1 minute for each. They count as failed until they open.
-//   - The process has no free file descriptor: A store that must open a file waits, and logs a warning. Neither it
-//     nor a data drive fails.
-//   - No sync completes for 2 minutes: The store fails, and a spare takes the node's votes. It reopens once the
-//     drive answers.
-//   - Compactions lag by 200 sublevels of Pebble's level 0: Writes stall until compactions catch up or the store
-//     fails.
-//   - Any files of a store are missing, truncated, corrupt or rolled back: If a checksum or the ledger fails, the
-//     store is moved to corrupt/ and starts empty. If it lacks only its latest writes, that is a rollback.
-//   - An index or control replica's rows differ from the majority's: The consistency check, once per audit_period,
-//     marks it. It then serves nothing, also after a restart, until a snapshot has replaced its rows.
-//   - A replica lags by more than 64 MiB of log: It receives a snapshot. The install of one larger than 2 MiB
-//     flushes the store's memtable, while other groups continue to commit.
-//   - Less than the reserve is free: 2% of the drive, at least 256 MiB, at most a quarter: The store refuses
-//     snapshots and reports low space; deletes continue.
-//   - All nodes lose power: They restart unaided once all three sites are back, also without one voter.
-//   - A site is down, and other voters restart: Their witnesses confirm them, even if only five voters remain.
-//   - A site is down and another restarts: The group waits until the others return, or for an attestation.
-//   - A virtual machine resumes from a snapshot of its memory: The witnesses that have heard it since refuse its
-//     messages. Its stores are moved to corrupt/ and start empty.
+// # Changes of voters
 //
 // Voters change only by swaps inside a site, in joint consensus, after the new replicas have caught up and are
 // confirmed. Live voters are swapped together. The replacement of a dead one waits for no other. A follower in the
@@ -235,26 +181,6 @@
 // The store compares it at a start, whenever it opens the table, and for 64 tables a second. A cross-check or the
 // periodic consistency check finds other wrong rows with valid checksums: those that were corrupted in memory, or
 // that another program wrote.
-//
-// # Metrics
-//
-// All have the prefix tristore_replication_ and the label store, which is index or control.
-//
-// Metric, and meaning:
-//   - replicas, leaders: Local replicas, and those that lead.
-//   - leaderless_replicas: Above zero for more than a few seconds: a group lacks a quorum, or this node is cut
-//     off.
-//   - unconfirmed_replicas: Wait for zero before you restart the next node.
-//   - unverified_replicas: Replicas that serve nothing, because they are unverified or have diverged.
-//   - awake_replicas: Replicas that are not idle; an idle one sends nothing.
-//   - log_sync_seconds: Latency of the store's drive.
-//   - leaderships_total, slow_periods_total: Elections won, and hand-offs because of slowness.
-//   - refused_commands_total: Commands refused because their group was overloaded.
-//   - regressed_logs_total, diverged_replicas_total: Lost or damaged state that was found; check the drives named
-//     in the log.
-//   - catch_up_bytes_total, installed_snapshots_total: Log read for lagging followers, and snapshots received.
-//   - proposed_commands_total, proposed_entries_total, read_rounds_total, sent_messages_total,
-//     sent_envelopes_total: Traffic, and how well it is batched.
 //
 // # Tests and benchmarks
 //

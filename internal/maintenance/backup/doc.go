@@ -31,18 +31,8 @@
 //   - Retention: An extent is deleted quarantine_period after every key has a newer checkpoint. A deleted key is
 //     therefore gone from them after about checkpoint_period plus quarantine_period, and within erasure_period.
 //
-// A recovery loses at most the last 10 s of writes, also without the data drives of one site and one more. It can
-// lose more in these cases:
-//
-// Case, and also lost:
-//   - No placement group accepted writes. The changes since then.
-//   - Control was unavailable, and no voter of a range had a writable extent left. The changes since then.
-//   - Either lasted until the replicas' space overflowed, and the next checkpoint is not finished. The changes
-//     that did not fit.
-//
-// The last two cases leave a gap in the log, and both commands print its keys and interval. A versioned key can
-// then lose a version, or regain a deleted one. Control is restored up to the gap, and later extents, placement
-// groups and moves of slots are found from their shard files.
+// docs/recovery.md lists what a recovery can lose. After a gap in the log, control is restored up to the gap, and
+// later extents, placement groups and moves of slots are found from their shard files.
 //
 // The recovery point that recover prints is the earliest of all ranges: every earlier write was recovered. An idle
 // range makes it up to a minute earlier than the first lost write. It includes the earlier runs that await the

@@ -53,14 +53,11 @@
 // site. After a restart, a read quorum shows that it has lost nothing. Neither step needs control. Within a
 // second, a store replaces the witnesses that fail or restart.
 //
-//   - Machines per site: 3. Registers in the store's site + the other: 2 + 3. Write quorum: 2, or 1 with five
-//     voters. Witnesses that may restart or fail together with the store: 1, or none with five voters.
-//   - Machines per site: 4, as in dev, or 5. Registers in the store's site + the other: 3 or 4, + 3. Write quorum:
-//     2. Witnesses that may restart or fail together with the store: 1.
-//   - Machines per site: 6. Registers in the store's site + the other: 5 + 3. Write quorum: 3. Witnesses that may
-//     restart or fail together with the store: 2.
-//   - Machines per site: 7 or more. Registers in the store's site + the other: 6 + 3. Write quorum: 4. Witnesses
-//     that may restart or fail together with the store: 3.
+//	Machines per site   Registers in the store's site + the other   Write quorum
+//	3                   2 + 3                                       2, or 1 with five voters
+//	4 or 5              3 or 4, + 3                                 2
+//	6                   5 + 3                                       3
+//	7 or more           6 + 3                                       4
 //
 // Registers do not survive a stop of the whole cluster. A store that stops cleanly after serving with only five
 // voters therefore writes a stop record, which names four or five storage machines of each site. It writes none
