@@ -310,7 +310,7 @@ Reading the code gave four finds, each first shown in virtual time or in control
 | Real processes, 9 voters without drives and 12 storage nodes: SIGTERM one by one, then all or all but one voter start; a power loss in an outage; six voters restart in an outage | Service resumed unaided each time. The model of Object Lock then failed on a refusal 12.9 s after a retention date, so the history was not checked. The cause is unknown. |
 | The same cluster with `permanent_witnesses` at 150 PUT/s, and staggered crashes of two sites' voters | Ready 1.3 and 0.9 s after the second crash; the history is correct |
 | Upgrade from 0.4.0 and rollback under load | Pass |
-| Fault schedule 2, twice on overloaded cores | Correct histories, but `ERASURE_OVERDUE` outlasted the three minutes for convergence. The cause is unknown. |
+| Fault schedule 2, twice on overloaded cores | Correct histories, but `ERASURE_OVERDUE` outlasted the three minutes for convergence. A third run on less loaded cores converged there, which suggests overload. Its time limit ended it in the last convergence. |
 
 A default `voter_replacement_delay` for every third seed had removed the replacement of voters from half of the default schedules, and from the only one with erasure. It is now a further schedule.
 
