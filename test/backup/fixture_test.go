@@ -48,9 +48,15 @@ type fixture struct {
 	admin  *adminapi.Client
 	// The proxy fails this share of requests: half before they take effect, and half afterwards.
 	failurePercent atomic.Int32
+	interceptor    atomic.Pointer[interceptor]
 	requestCount   atomic.Int64
 	restoreCount   int
 }
+
+// interceptor handles each request of the proxy. next forwards it to the cluster.
+type interceptor func(w http.ResponseWriter, r *http.Request, next http.Handler)
+
+func (f *fixture) setInterceptor(intercept interceptor) { f.interceptor.Store(&intercept) }
 
 func runWithCluster(t *testing.T, test func(*fixture)) {
 	t.Parallel()
@@ -103,7 +109,9 @@ func (f *fixture) startProxy() {
 		// In virtual time, two goroutines must not wait for one body's mutex.
 		body, err := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		switch {
+		switch intercept := f.interceptor.Load(); {
+		case err == nil && intercept != nil:
+			(*intercept)(w, r, proxy)
 		case err == nil && rand.Int32N(100) >= f.failurePercent.Load():
 			proxy.ServeHTTP(w, r)
 		case err != nil || rand.IntN(2) == 0 || f.failurePercent.Load() == 100:

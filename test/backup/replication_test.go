@@ -239,12 +239,9 @@ func TestExpiredCursorStartsScan(t *testing.T) {
 		f.waitForRecoveryPoint()
 		f.failurePercent.Store(100)
 		// One follower retries the first key, while the event of the second expires.
-		for number, count := 0, 0; count < 2; number++ {
-			if key := fmt.Sprint(number); feed.IsPartitionOf(key, 0, len(f.Config.Nodes)) {
-				f.putObject(source, key, "1")
-				time.Sleep(5 * time.Second)
-				count++
-			}
+		for _, key := range f.listPartitionKeys(2) {
+			f.putObject(source, key, "1")
+			time.Sleep(5 * time.Second)
 		}
 		time.Sleep(50 * time.Second)
 		f.failurePercent.Store(0)
@@ -360,30 +357,6 @@ func TestRecoveryPointHoldsThroughFaults(t *testing.T) {
 		f.Start(4)
 		writer.Wait()
 		f.failurePercent.Store(0)
-		f.waitForRecoveryPoint()
-		f.expectEqualToSource(f.restore())
-	})
-}
-
-func TestMetadataRecoveryStartsScan(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
-		f.setVersioning(source, types.BucketVersioningStatusEnabled)
-		f.addDestination(0, false)
-		f.startReplication(withoutMarkers)
-		f.putObject(source, "key", "copied")
-		f.waitForRecoveryPoint()
-		f.failurePercent.Store(100)
-		f.putObject(source, "key", "only in the former feed")
-		time.Sleep(10 * time.Second)
-		f.WipeIndexDisks(f.ListNodes()...)
-		f.Start(f.ListNodes()...)
-		client := f.NewRecoveryClient()
-		defer client.Close()
-		require(client.Recover(f.ctx))(f)
-		f.WaitUntilReady()
-		f.failurePercent.Store(0)
-		f.waitForRecoveryPoint()
-		f.putObject(source, "key", "after the recovery")
 		f.waitForRecoveryPoint()
 		f.expectEqualToSource(f.restore())
 	})

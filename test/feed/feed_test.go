@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/notification"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -201,8 +202,8 @@ func TestMetadataRecoveryResetsTheFeed(t *testing.T) {
 		f.putRules(bucketName, r.formatRule("s3:*", ""))
 		f.putKeys("key")
 		before := c.requireEvents("ObjectCreated:Put key")[0]
-		time.Sleep(time.Minute)
-		f.recoverMetadata()
+		time.Sleep(10 * time.Second)
+		f.recoverMetadata(f.ListNodes()...)
 		c.waitForError("FeedReset")
 		f.waitForGap(r, notification.ReasonFeedReset)
 		restarted := f.startFeed(bucketName, "cursor", "oldest")
@@ -246,5 +247,52 @@ func TestRequestedErasureWaitsForTheEventsOfDeletedKeys(t *testing.T) {
 			return nil
 		})
 		f.requireErased(texts)
+	})
+}
+
+func TestFullClusterExpiresSegmentsAndKeepsNewEvents(t *testing.T) {
+	settings := map[string]string{"collection_interval": "2s", "feed_retention": "10s"}
+	runWithCluster(t, testcluster.Options{Settings: settings}, func(t *testing.T, f *fixture) {
+		setFull := func(isFull bool) {
+			for i, member := range f.Config.Nodes {
+				requireNoError(t, f.Node(i).SetFaults(node.Faults{Drives: map[string]node.DriveFault{member.Drives[0]: {IsFull: isFull}}}))
+			}
+		}
+		c := f.startFeed(bucketName)
+		f.putKeys("key")
+		c.requireEvents("ObjectCreated:Put key")
+		c.requireEvents() // The next watermark has another segment.
+		setFull(true)
+		f.WaitUntil(func() error {
+			if received := f.send("PUT", bucketName+"/filler", strings.Repeat("x", 1<<20)); received.status != 503 {
+				return fmt.Errorf("a PUT has the status %d, expected 503", received.status)
+			}
+			return nil
+		})
+		f.requireSuccess("DELETE", bucketName+"/key", "")
+		time.Sleep(20 * time.Second)
+		if count := f.countSegments(); count != 2 {
+			t.Errorf("the feed has %d objects, expected its start and its newest segment", count)
+		}
+		setFull(false)
+		c = f.startFeed(bucketName, "cursor", "oldest", "prefix", "key")
+		c.requireEvents("ObjectRemoved:Delete key")
+	})
+}
+
+// In one of the rounds, the archiver cannot reach the leader of the range, which has its hints.
+func TestArchiverThatIsCutOffFromIndexStoresLosesNothing(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		c := f.startFeed(bucketName)
+		c.requireEvents()
+		archiver := f.listJobNodes()[0]
+		f.endpoints = slices.Delete(f.endpoints, archiver, archiver+1)
+		for site := range 3 {
+			f.Network.Partition(f.ListNodeIDs(archiver), f.ListNodeIDs(slices.DeleteFunc(f.ListSite(site), func(i int) bool { return i == archiver })...))
+			key := fmt.Sprint("key-", site)
+			f.putKeys(key)
+			c.requireEvents("ObjectCreated:Put " + key)
+			f.Network.Heal()
+		}
 	})
 }

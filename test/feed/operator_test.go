@@ -24,10 +24,10 @@ func (f *fixture) revokeKey(accessKey string) {
 	requireNoError(f.t, err)
 }
 
-// recoverMetadata destroys all index disks, and restores them from the drives.
-func (f *fixture) recoverMetadata() {
-	f.WipeIndexDisks(f.ListNodes()...)
-	f.Start(f.ListNodes()...)
+// recoverMetadata destroys the index disks of the nodes, and restores them from the drives.
+func (f *fixture) recoverMetadata(nodeIndexes ...int) {
+	f.WipeIndexDisks(nodeIndexes...)
+	f.Start(nodeIndexes...)
 	client := f.NewRecoveryClient()
 	defer client.Close()
 	_, err := client.Recover(f.t.Context())
