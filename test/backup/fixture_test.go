@@ -28,6 +28,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/replicator"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -38,6 +39,17 @@ const (
 	// Tests never stop this node, which serves their requests.
 	stableNodeIndex = 8
 )
+
+// gatewayIndexes are few, because each gateway has a task of every replication job, and polls the feed.
+var gatewayIndexes = []int{0, 3, 4, stableNodeIndex}
+
+func limitGateways(file *config.Cluster) {
+	for index := range file.Nodes {
+		if !slices.Contains(gatewayIndexes, index) {
+			file.Nodes[index].Roles, file.Nodes[index].S3Address = []config.Role{config.RoleControl, config.RoleIndex, config.RoleStorage}, ""
+		}
+	}
+}
 
 type fixture struct {
 	*testcluster.Cluster
@@ -62,7 +74,7 @@ func runWithCluster(t *testing.T, test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, ctx: t.Context()}
-		f.Cluster = testcluster.New(t, testcluster.Options{NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError})
+		f.Cluster = testcluster.New(t, testcluster.Options{NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError, ModifyConfig: limitGateways})
 		f.http = &http.Client{Transport: &http.Transport{DialContext: f.Dial, DisableCompression: true}}
 		t.Cleanup(f.http.CloseIdleConnections)
 		f.client = s3.New(s3.Options{

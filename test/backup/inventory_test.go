@@ -138,7 +138,7 @@ func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 		require(f.client.DeleteBucketInventoryConfiguration(f.ctx, &s3.DeleteBucketInventoryConfigurationInput{Bucket: new(source), Id: new("csv")}))(f)
 		bucket := systembuckettest.NewMemory()
 		runJobsAhead := func(offset time.Duration) {
-			for _, nodeIndex := range f.ListNodes()[2:] {
+			for _, nodeIndex := range gatewayIndexes[1:] {
 				gateway := f.Node(nodeIndex)
 				service := &inventory.Service{Config: inventory.Config{
 					Source: gateway.Control, Buckets: gateway.Control, Store: gateway.Store, Index: gateway.Index, Feeds: gateway.Feeds,

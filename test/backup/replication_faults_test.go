@@ -22,7 +22,7 @@ import (
 // listPartitionKeys returns keys that belong to one follower.
 func (f *fixture) listPartitionKeys(count int) (keys []string) {
 	for number := 0; len(keys) < count; number++ {
-		if key := fmt.Sprint(number); feed.IsPartitionOf(key, 0, len(f.Config.Nodes)) {
+		if key := fmt.Sprint(number); feed.IsPartitionOf(key, 0, len(gatewayIndexes)) {
 			keys = append(keys, key)
 		}
 	}

@@ -200,7 +200,7 @@ func TestOverflowOfFailureListHoldsRecoveryPointUntilKeysAreCorrected(t *testing
 		putKeys := func(prefix string, metadataBytes int) {
 			var writers sync.WaitGroup
 			for number, count := 0, 0; count <= jobs.MaxFailures; number++ {
-				if key := fmt.Sprint(prefix, number); feed.IsPartitionOf(key, 0, len(f.Config.Nodes)) {
+				if key := fmt.Sprint(prefix, number); feed.IsPartitionOf(key, 0, len(gatewayIndexes)) {
 					count++
 					writers.Go(func() {
 						input := &s3.PutObjectInput{Bucket: new(source), Key: &key, Metadata: map[string]string{"text": strings.Repeat("x", metadataBytes)}}
