@@ -36,8 +36,8 @@ A proxy answered DELETE with 504, and forwarded it after the retries had ended.
 - A late **delete marker** hid a version that was uploaded meanwhile. The request now has `If-Match`. That cannot tell apart two versions with one ETag, and S3 has
   no condition on a version ID, so this case is a known issue.
 - A late **deletion of a version** removed the only copy of a version that `undelete` had restored. The deleter now copies a version again if its deletion had an
-  unknown outcome. It keeps that fact in memory, so the case remains if its gateway also fails in those seconds. Copying every undeleted version again would close it,
-  and double the target's space after a mass undelete.
+  unknown outcome. The first fix kept that fact only in memory, and failed after a restart of the gateway. A task now also counts each deletion that was due before
+  its start as unknown. Copying every undeleted version again would be simpler, and double the target's space after a mass undelete.
 
 ## Defaults
 

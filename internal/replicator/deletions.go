@@ -23,7 +23,7 @@ func (r *replication) followDeletions(ctx context.Context, task *jobs.Task) erro
 	if err != nil {
 		return err
 	}
-	for {
+	for startTime := r.Now(); ; {
 		if cursor == nil {
 			oldest, err := r.Feeds.GetOldestCursor(ctx, r.bucket.Id)
 			if err != nil {
@@ -36,7 +36,7 @@ func (r *replication) followDeletions(ctx context.Context, task *jobs.Task) erro
 			task.SetState(nil)
 		}
 		for events := page.Events; err == nil && len(events) > 0; {
-			events, err = w.applyDueDeletions(ctx, events)
+			events, err = w.applyDueDeletions(ctx, events, startTime)
 		}
 		if err == nil {
 			err = w.retryFailures(ctx)
@@ -57,14 +57,15 @@ func (w *worker) isReplicatedDeletion(event feed.Event) bool {
 
 // applyDueDeletions returns the events that are not due yet, after a pause if there are any. An event also waits for the
 // follower of its partition, whose copy of the deleted version could otherwise arrive after the deletion.
-func (w *worker) applyDueDeletions(ctx context.Context, events []feed.Event) (remaining []feed.Event, _ error) {
+func (w *worker) applyDueDeletions(ctx context.Context, events []feed.Event, startTime time.Time) (remaining []feed.Event, _ error) {
 	if err := w.refreshTarget(); err != nil {
 		return nil, err
 	}
 	var follower *followerState
 	var batch []*keyWork
 	workByKey := map[string]*keyWork{}
-	dueBefore := w.Now().Add(-cluster.Duration(w.destination.DeletionDelayMs))
+	delay := cluster.Duration(w.destination.DeletionDelayMs)
+	dueBefore := w.Now().Add(-delay)
 	for _, event := range events {
 		if !w.isReplicatedDeletion(event) {
 			continue
@@ -86,6 +87,7 @@ func (w *worker) applyDueDeletions(ctx context.Context, events []feed.Event) (re
 		}
 		if event.Kind == feed.Deleted {
 			work.deletionTimes[event.VersionID] = event.Time
+			work.mayBeResumed = work.mayBeResumed || w.destination.ReplicatesVersionDeletions && event.Time.Add(delay).Before(startTime)
 		}
 	}
 	_, err := w.synchronizeKeys(ctx, batch)

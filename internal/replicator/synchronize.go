@@ -34,6 +34,8 @@ type keyWork struct {
 	deletionTimes map[string]time.Time
 	// failedDeletionIDs are versions of the target whose deletion has an unknown outcome. It can still take effect, so they count as no copy.
 	failedDeletionIDs []string
+	// mayBeResumed means that an earlier run of the task may have sent the deletions, so their outcome is unknown too.
+	mayBeResumed bool
 	// listed, unless nil, has the listings of a scan for the first attempt.
 	listed       *histories
 	failureCount int
@@ -208,11 +210,25 @@ func (c *comparison) readCopies(ctx context.Context) error {
 		if err := c.target.readHeader(ctx, version); err != nil {
 			return err
 		}
+		if c.work.mayBeResumed && c.isDeletionDue(version) {
+			c.work.failedDeletionIDs = append(c.work.failedDeletionIDs, version.versionID)
+		}
 		if c.isCopy(version) && !slices.Contains(c.work.failedDeletionIDs, version.versionID) {
 			c.copies[version.origin.versionIdentity] = version
 		}
 	}
+	c.work.mayBeResumed = false
 	return nil
+}
+
+// isDeletionDue reports whether version is the copy of one that was deleted before the delay. An undelete may have followed.
+func (c *comparison) isDeletionDue(version *remoteVersion) bool {
+	if !c.isCopy(version) {
+		return false
+	}
+	deletionTime, isDeleted := c.work.deletionTimes[version.origin.versionID]
+	// A null version that is newer than the deletion has the same ID.
+	return isDeleted && (version.origin.versionID != object.NullVersionID || version.origin.modifiedMs <= deletionTime.UnixMilli())
 }
 
 // deleteVersions applies the permanent deletions that still hold. It removes delete markers once nothing else is left of the key.
@@ -222,13 +238,7 @@ func (c *comparison) deleteVersions(ctx context.Context) (deletedCount int, _ er
 	}
 	hasOnlyMarkers := len(c.source) == 0 && !slices.ContainsFunc(c.remote, func(version *remoteVersion) bool { return !version.isDeleteMarker })
 	for _, version := range c.remote {
-		isDue := hasOnlyMarkers
-		if c.isCopy(version) && !c.isListed[version.origin.versionIdentity] {
-			deletionTime, isDeleted := c.work.deletionTimes[version.origin.versionID]
-			// A null version that is newer than the deletion has the same ID.
-			isDue = isDeleted && (version.origin.versionID != object.NullVersionID || version.origin.modifiedMs <= deletionTime.UnixMilli())
-		}
-		if !isDue {
+		if !hasOnlyMarkers && (!c.isDeletionDue(version) || c.isListed[version.origin.versionIdentity]) {
 			continue
 		}
 		if err := c.target.deleteVersion(ctx, version); err != nil {

@@ -124,22 +124,36 @@ func TestLateDeleteMarkerHidesNoNewVersionWithSameETag(t *testing.T) {
 	t.Run("replication", func(t *testing.T) { runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1") }) })
 }
 
+func (f *fixture) checkLateVersionDeletion(restartsGateways bool) {
+	f.setVersioning(source, types.BucketVersioningStatusEnabled)
+	versionID := f.putObject(source, "key", "1")
+	f.addDestination(0, true)
+	f.startReplication(withoutMarkers)
+	f.waitForRecoveryPoint()
+	delayedRequests, deletionTime := f.delayDeletions(), time.Now()
+	time.Sleep(time.Second)
+	f.deleteObject(source, "key", versionID)
+	sendDelayedRequest := <-delayedRequests
+	f.failRequests(http.StatusServiceUnavailable, func(*http.Request) bool { return true })
+	f.undelete("key", deletionTime)
+	if restartsGateways {
+		f.Kill(gatewayIndexes...)
+		f.Start(gatewayIndexes...)
+		f.WaitUntilReady()
+	}
+	f.interceptor.Store(nil)
+	f.waitForRecoveryPoint()
+	time.Sleep(15 * time.Second) // The deleter's retries end.
+	sendDelayedRequest()
+	f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
+}
+
 func TestLateVersionDeletionRemovesNoUndeletedVersion(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
-		f.setVersioning(source, types.BucketVersioningStatusEnabled)
-		versionID := f.putObject(source, "key", "1")
-		f.addDestination(0, true)
-		f.startReplication(withoutMarkers)
-		f.waitForRecoveryPoint()
-		delayedRequests, deletionTime := f.delayDeletions(), time.Now()
-		time.Sleep(time.Second)
-		f.deleteObject(source, "key", versionID)
-		sendDelayedRequest := <-delayedRequests
-		f.undelete("key", deletionTime)
-		time.Sleep(12 * time.Second) // The deleter's retries end.
-		sendDelayedRequest()
-		f.expectContents(target, map[string][]string{"key": {"1"}})
-	})
+	runWithCluster(t, func(f *fixture) { f.checkLateVersionDeletion(false) })
+}
+
+func TestLateVersionDeletionOfFormerTaskRemovesNoUndeletedVersion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) { f.checkLateVersionDeletion(true) })
 }
 
 // The target applies each deletion only after the source has undone it, and after the follower has handled that.
