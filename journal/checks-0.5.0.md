@@ -315,3 +315,17 @@ Reading the code gave four finds, each first shown in virtual time or in control
 A default `voter_replacement_delay` for every third seed had removed the replacement of voters from half of the default schedules, and from the only one with erasure. It is now a further schedule.
 
 Only read, and not run: stop records beside hung, unmounted or corrupt drives, and a delegate with a wrong row. One hung drive silences its node as a stop witness, and so does one corrupt record on a node with one or two drives.
+
+## Feeds, replication and inventories
+
+In virtual time, these found [five bugs of replication and two bad defaults](bug-replication-order-and-failures.md): a restoration after a metadata recovery, a second
+verification, a lasting 500 for one key, deletions that arrive after their timeout, a full cluster, and new settings at cluster version 5.
+
+These found nothing:
+
+- Deletions without a delay that race with an upload, an undelete and the removal of a marker; a source whose versioning is enabled and suspended in turn; a gap and a reset of the feed during replication.
+- The feed after the loss of either of two index cells, with an archiver that is cut off from each site in turn, and with one node of the previous cluster version. That node ran this binary, not 0.4.0's.
+- An index that was rolled back under a false attestation, once. The feed's job failed and the cursor waited until the fork was detected, and then it got `FeedReset`.
+- OpenTofu 1.11.5 with the AWS provider 6.46.0 on nine processes: queue, topic and Lambda rules, three replication configurations and two inventories were applied and changed, and each following plan was empty.
+
+The tests of backups spend their CPU time on the idle cluster. Four gateways in place of nine took two of them from 9.1 to 6.4 s. `GOGC=400` saved another 10%, and was not adopted.
