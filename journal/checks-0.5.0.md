@@ -329,3 +329,25 @@ These found nothing:
 - OpenTofu 1.11.5 with the AWS provider 6.46.0 on nine processes: queue, topic and Lambda rules, three replication configurations and two inventories were applied and changed, and each following plan was empty.
 
 The tests of backups spend their CPU time on the idle cluster. Four gateways in place of nine took two of them from 9.1 to 6.4 s. `GOGC=400` saved another 10%, and was not adopted.
+
+## Histories with the feed, locks and replication
+
+These ran on real processes with 20 ms between sites, on four saturated cores. Power losses dropped the unsynced writes of one loop filesystem per node. Each run ended by reading every key and every feed without a site and a drive.
+
+The independent checker now requires the feed of each key to be the write order of a linearization of that key. It also checks watermarks, a second read in partitions, a webhook that fails 10% of its requests,
+deletions that race with locks, a session's policy, inventories, and the final contents of a replication's target, which was a bucket of the same cluster. It found 11 of 12 planted violations. The other removed the event of a deletion that overlapped two PUTs and another deletion.
+
+| Commit | Faults | Requests | Feed events | Result |
+| --- | --- | --- | --- | --- |
+| `882d4722` | 16 kinds on two cells, 20 moved ranges | 55,380 | 11,894 | [A version was not replicated](bug-replication-forgot-a-skipped-version.md). |
+| `6a4a7032` | Upgrade from 0.4.0, rollback, version 6, first master key; four total power losses, one with both releases | 151,837 | 3,330 | No loss or wrong answer |
+| `d532010a` | 14 kinds on two cells, with two total power losses | 69,701 | 12,280 | No loss or wrong answer |
+
+The checker reported twelve more requests, all correct refusals. Nine `SlowDown` messages of locks and sessions lacked the wording that it expected, and two retention dates passed while their PUT waited.
+One completion got `SlowDown` during the upgrade, 2 s after slots of the stopped site were replaced: the harness had a `rebuild_delay` of 20 s and omitted `maintenance`, and the part was written while another site was stopping. 64 completions aimed at such a restart succeeded.
+
+An erasure at `882d4722`, without a master key so that `grep` sees the system bucket, removed 110 of 120 names. The other ten were the failed keys of a replication whose target was down, which [the manual now excludes](../docs/erasing.md#not-covered).
+
+**The long runs are incomplete.** Seeds 710001 to 710022 of `TestSchedules` passed at `882d4722`, of a planned 300. Seeds 710023, 710024, 710025 and 710027 were ended by the watchdog while the schedules got about 5% of a core.
+A repetition of 710023 on the saturated cores ended the same way, at virtual second 26 instead of 135. No dump had a goroutine waiting for a mutex, so starvation is likely but not proved.
+Of the scenarios with `-faults.full`, the 14 that finished at `6355fd9d`, with the replication's fix, passed.
