@@ -349,5 +349,6 @@ One completion got `SlowDown` during the upgrade, 2 s after slots of the stopped
 An erasure at `882d4722`, without a master key so that `grep` sees the system bucket, removed 110 of 120 names. The other ten were the failed keys of a replication whose target was down, which [the manual now excludes](../docs/erasing.md#not-covered).
 
 **The long runs are incomplete.** Seeds 710001 to 710022 of `TestSchedules` passed at `882d4722`, of a planned 300. Seeds 710023, 710024, 710025 and 710027 were ended by the watchdog while the schedules got about 5% of a core.
-A repetition of 710023 on the saturated cores ended the same way, at virtual second 26 instead of 135. No dump had a goroutine waiting for a mutex, so starvation is likely but not proved.
-Of the scenarios with `-faults.full`, the 14 that finished at `6355fd9d`, with the replication's fix, passed.
+A repetition of 710023 on the saturated cores ended the same way, at virtual second 26 instead of 135. No dump had a goroutine waiting for a mutex, and all four seeds passed once they had more CPU, so starvation is the likely cause.
+Of the scenarios with `-faults.full`, 15 finished at `6355fd9d`, with the replication's fix, and 14 passed. `TestRollingRestartFailsNoRequestOnOtherGateways` **failed**: 8 of 191,189 requests
+got `SlowDown` with `storage_overloaded`, at 2,000 PUT/s on cores shared with another scenario, a history and the schedules. Its history was correct. It needs a run on an idle machine.
