@@ -91,7 +91,7 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 	}
 	read := &segmentRead{
 		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs, rebuilding: group.RebuildingSlots(),
-		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
+		unresolved: slices.Clone(segments), windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		responses: responseQueue{ready: make(chan struct{}, 1)}, isLargeObject: flow.IsLargeTransfer(ctx),
 	}
 	replaced := read.substituteMirrors()
