@@ -35,7 +35,7 @@ What remains is reported as ambiguous, in 473 of 107,885 generated logs with a f
 
 ## Test
 
-`TestVerdictsOfGeneratedHistoriesAreSafe` (`-fork-seeds` sets its number of logs), `TestForkBeforeALongUnloggedTermIsNoticed`, `TestLeadershipListsThePrecedingTermsAcrossTruncationsAndASplit`.
+`TestResolutionsOfGeneratedHistoriesAreSafe` (`-fork-seeds` sets its number of logs), `TestForkBeforeALongUnloggedTermIsNoticed`, `TestLeadershipListsThePrecedingTermsAcrossTruncationsAndASplit`.
 From cluster version 6, [digests replace these rules](chained-log.md). The model has no checkpoints, survivors, expired extents or clock steps.
 
 ## Cost

@@ -140,7 +140,7 @@ func checkEndpoint(endpoint string) error {
 }
 
 // listAdminURLs lists the control nodes, which alone may change the cluster.
-// It alternates between the sites, so that a dark site costs one connection timeout.
+// It alternates between the sites, so that an unavailable site costs one connection timeout.
 func listAdminURLs(cluster *config.Cluster) []string {
 	urlsBySite := map[string][]string{}
 	for _, node := range cluster.Nodes {

@@ -52,7 +52,7 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
 	var isConfirmed, releases, discardsKeys, trustsSingleSurvivor bool
-	var salvagePath string
+	var unindexedListPath string
 	var history historyFlag
 	var lostNodeNames []string
 	command := &cobra.Command{
@@ -87,13 +87,13 @@ It uses the admin certificate in the security directory, and works without a con
 				if err != nil {
 					return describeUnfinishedRecovery(result, err)
 				}
-				return reportRecovery(command, flags, client, result, salvagePath)
+				return reportRecovery(command, flags, client, result, unindexedListPath)
 			})
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
-	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
+	command.Flags().StringVar(&unindexedListPath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
 	command.Flags().BoolVar(&discardsKeys, "discard-access-keys", false, "give up the access keys and the objects that the key files do not decrypt, and print a new administrator's key")
 	command.Flags().BoolVar(&trustsSingleSurvivor, "trust-single-survivor", false, "copy the rows of the newest surviving replica although nothing confirms them")
 	command.Flags().Var(&history, "history", historyFlagUsage)
@@ -158,7 +158,7 @@ type recoveryReport struct {
 	IncompleteUploadCount int    `json:"incomplete_upload_count"`
 	UploadListingError    string `json:"upload_listing_error,omitempty"`
 	UnscannedExtentCount  int    `json:"unscanned_extent_count"`
-	SalvagePath           string `json:"salvage_list,omitempty"`
+	UnindexedListPath     string `json:"salvage_list,omitempty"`
 	unindexed             []*recovery.UnindexedObject
 }
 
@@ -187,7 +187,7 @@ func checkRecovery(report recovery.Report) error {
 }
 
 // reportRecovery prints result, and lists the uploads that the recovered index lacks.
-func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.Client, result recovery.Report, salvagePath string) (err error) {
+func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.Client, result recovery.Report, unindexedListPath string) (err error) {
 	report := recoveryReport{Report: result}
 	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
@@ -200,10 +200,10 @@ func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.
 		}
 	}
 	if len(report.unindexed) > 0 {
-		report.SalvagePath = cmp.Or(salvagePath, time.Now().UTC().Format("unindexed-20060102T150405Z.json"))
+		report.UnindexedListPath = cmp.Or(unindexedListPath, time.Now().UTC().Format("unindexed-20060102T150405Z.json"))
 		var list bytes.Buffer
 		err = errors.Join(err, writeJSON(&list, report.unindexed))
-		err = errors.Join(err, os.WriteFile(report.SalvagePath, list.Bytes(), 0o600))
+		err = errors.Join(err, os.WriteFile(report.UnindexedListPath, list.Bytes(), 0o600))
 	}
 	err = cmp.Or(err, buildResultError(report.IsLogIncomplete(), exitWarning, "the cluster serves again, but parts of the log were missing"))
 	if flags.printJSON {
@@ -228,7 +228,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 		fmt.Fprintf(output, "  An earlier run restored it; the recovery point is %s or later.\n", report.IndexPoint.Format(time.RFC3339))
 	}
 	if report.UnindexedCount > 0 {
-		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.SalvagePath)
+		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.UnindexedListPath)
 	}
 	for _, upload := range report.unindexed[:min(report.UnindexedCount, maxPrintedUnindexed)] {
 		fmt.Fprintf(output, "  %s %q, %s\n", upload.Bucket, upload.Key, formatBytes(upload.Bytes))
@@ -237,7 +237,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
 	if report.IncompleteUploadCount > 0 {
-		fmt.Fprintf(output, "%d multipart uploads are incomplete, and may have lost their completion. %s lists them with upload_id.\n", report.IncompleteUploadCount, report.SalvagePath)
+		fmt.Fprintf(output, "%d multipart uploads are incomplete, and may have lost their completion. %s lists them with upload_id.\n", report.IncompleteUploadCount, report.UnindexedListPath)
 	}
 	if report.UploadListingError != "" {
 		fmt.Fprintf(output, "Some incomplete uploads may not be listed; use ListMultipartUploads. The cause: %s\n", report.UploadListingError)

@@ -51,7 +51,7 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		}, "in 3 extents, of which 2 lack a site", 0},
 		{"buckets", adminapi.BucketList{Buckets: []adminapi.Bucket{{Name: "photos"}}}, "unknown", 0},
 		{"progress", adminapi.Status{}, "", 1},
-		{"safe-to-stop a", adminapi.Verdict{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
+		{"safe-to-stop a", adminapi.SafetyResult{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
 		{"verify photos key", adminapi.ObjectLocation{}, "Object", exitCritical},
 		{"ranges", adminapi.RangeList{Ranges: []adminapi.Range{{Start: adminapi.Boundary{BucketID: 1, Bucket: "b", Key: "\x1b[2J\n"}}}}, `"b/\x1b[2J\n"`, 0},
 		{"trace --for 1ns", adminapi.TraceBatch{Requests: []adminapi.TracedRequest{{Bucket: "b", Key: "\x1b[2J\n"}}}, `"b/\x1b[2J\n"`, 0},

@@ -22,18 +22,20 @@ func newTargetCommand(flags *adminFlags, name, summary, details string) *cobra.C
 	}
 }
 
-func newVerdictAction(endpoint adminapi.Endpoint[adminapi.TargetRequest, adminapi.Verdict]) adminAction[adminapi.Verdict] {
-	return adminAction[adminapi.Verdict]{
-		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Verdict, error) {
+func newSafetyCheckAction(endpoint adminapi.Endpoint[adminapi.TargetRequest, adminapi.SafetyResult]) adminAction[adminapi.SafetyResult] {
+	return adminAction[adminapi.SafetyResult]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.SafetyResult, error) {
 			return endpoint.Call(ctx, client, adminapi.TargetRequest{Targets: targets})
 		},
-		print: func(output io.Writer, verdict adminapi.Verdict) {
-			if verdict.Safe {
+		print: func(output io.Writer, safety adminapi.SafetyResult) {
+			if safety.Safe {
 				fmt.Fprintln(output, "safe")
 			}
-			printLines(output, verdict.Reasons)
+			printLines(output, safety.Reasons)
 		},
-		checkResult: func(verdict adminapi.Verdict) error { return buildResultError(!verdict.Safe, exitWarning, "not safe") },
+		checkResult: func(safety adminapi.SafetyResult) error {
+			return buildResultError(!safety.Safe, exitWarning, "not safe")
+		},
 	}
 }
 
@@ -53,13 +55,13 @@ func newChangePrinter(verb string) func(io.Writer, adminapi.Change) {
 }
 
 func newSafeToStopCommand(flags *adminFlags) *cobra.Command {
-	return newVerdictAction(adminapi.CheckStop).attach(flags, newTargetCommand(flags, "safe-to-stop",
+	return newSafetyCheckAction(adminapi.CheckStop).attach(flags, newTargetCommand(flags, "safe-to-stop",
 		"Check whether hardware can be stopped now",
 		"It is safe if reads and writes continue, and every object and voter set survives one more failure."))
 }
 
 func newSafeToRemoveCommand(flags *adminFlags) *cobra.Command {
-	return newVerdictAction(adminapi.CheckRemove).attach(flags, newTargetCommand(flags, "safe-to-remove",
+	return newSafetyCheckAction(adminapi.CheckRemove).attach(flags, newTargetCommand(flags, "safe-to-remove",
 		"Check whether hardware still holds anything", "It lists the slots and the replicas that a drain has yet to move."))
 }
 
@@ -93,10 +95,10 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 				verb = "moving"
 			}
 			fmt.Fprintf(output, "%s %d slots (%s) and %d voters\n", verb, response.SlotCount, formatBytes(response.Bytes), response.VoterCount)
-			printLines(output, response.Obstacles)
+			printLines(output, response.BlockingReasons)
 		},
 		checkResult: func(response adminapi.DrainResponse) error {
-			return buildResultError(len(response.Obstacles) > 0, exitWarning, "the drain cannot complete")
+			return buildResultError(len(response.BlockingReasons) > 0, exitWarning, "the drain cannot complete")
 		},
 	}.attach(flags, newTargetCommand(flags, "drain", "Move all data and votes off hardware, without lowering redundancy",
 		"Follow it with 'progress' and 'safe-to-remove'; cancel it with 'activate'."))

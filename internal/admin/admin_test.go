@@ -112,10 +112,10 @@ func TestStatusFollowsFailuresDownToUnreadableData(t *testing.T) {
 		if status.Redundancy.MinimumMargin != 4 || status.Redundancy.MinimumSiteMargin != 2 || status.Index.VotersUp != 9 || status.Capacity.ParityBytes != status.Capacity.LiveBytes+status.Capacity.PaddingBytes {
 			f.t.Errorf("the healthy status is %+v", status)
 		}
-		siteVerdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{site}})
-		voterVerdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: append(f.listNames(1), site)})
-		if !siteVerdict.Safe || voterVerdict.Safe {
-			f.t.Errorf("stopping a site: %+v; and a voter too: %+v", siteVerdict, voterVerdict)
+		siteResult := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{site}})
+		voterResult := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: append(f.listNames(1), site)})
+		if !siteResult.Safe || voterResult.Safe {
+			f.t.Errorf("stopping a site: %+v; and a voter too: %+v", siteResult, voterResult)
 		}
 		expectError(f, adminapi.DeclareLost, adminapi.SiteLostRequest{Site: site}, "is down")
 
@@ -147,9 +147,9 @@ func TestNodesThatNewControlLeaderHasNotHeardAreNotHealthy(t *testing.T) {
 		f.client.URLs = []string{"http://" + f.Config.Nodes[survivor].AdminAddress}
 		f.Kill(f.ListSite(lostSite)...)
 		status := f.waitForStatus("a new leader", func(status adminapi.Status) bool { return status.Control.Reachable })
-		verdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNames(survivor)})
-		if status.Health == adminapi.SeverityOK || verdict.Safe {
-			f.t.Errorf("health is %s without a site, and stopping one more voter gives %+v", status.Health, verdict)
+		safety := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNames(survivor)})
+		if status.Health == adminapi.SeverityOK || safety.Safe {
+			f.t.Errorf("health is %s without a site, and stopping one more voter gives %+v", status.Health, safety)
 		}
 	})
 }
@@ -159,7 +159,7 @@ func TestDrainKeepsFullRedundancyUntilRemoval(t *testing.T) {
 		targets := f.listNames(1)
 		expectError(f, adminapi.Remove, adminapi.RemoveRequest{Targets: targets}, "drain the targets first")
 		expectError(f, adminapi.Drain, adminapi.DrainRequest{Targets: []string{"unknown"}}, "is no site, node")
-		if blocked := call(f, adminapi.Drain, adminapi.DrainRequest{Targets: f.listNames(1, 4)}); blocked.Started || len(blocked.Obstacles) != 2 {
+		if blocked := call(f, adminapi.Drain, adminapi.DrainRequest{Targets: f.listNames(1, 4)}); blocked.Started || len(blocked.BlockingReasons) != 2 {
 			f.t.Errorf("a drain of two voters with one spare: %+v", blocked)
 		}
 		preview := call(f, adminapi.Drain, adminapi.DrainRequest{Targets: targets, DryRun: true})

@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/health"
 )
 
-func (s *Service) checkStop(ctx context.Context, request adminapi.TargetRequest) (adminapi.Verdict, error) {
+func (s *Service) checkStop(ctx context.Context, request adminapi.TargetRequest) (adminapi.SafetyResult, error) {
 	return s.runGuard(ctx, request.Targets, (*health.Snapshot).CheckStop)
 }
 
@@ -23,7 +23,7 @@ func (s *Service) prepareStop(ctx context.Context, request adminapi.TargetReques
 			return nil, errDriveMaintenance
 		}
 		reasons := current.CheckStop(targets)
-		response = adminapi.StopPreparation{Verdict: adminapi.Verdict{Safe: len(reasons) == 0, Reasons: ensureList(reasons)}, PendingSteps: []string{}}
+		response = adminapi.StopPreparation{SafetyResult: adminapi.SafetyResult{Safe: len(reasons) == 0, Reasons: ensureList(reasons)}, PendingSteps: []string{}}
 		if response.Safe {
 			return nil, nil
 		}
@@ -34,17 +34,17 @@ func (s *Service) prepareStop(ctx context.Context, request adminapi.TargetReques
 	return response, err
 }
 
-func (s *Service) checkRemove(ctx context.Context, request adminapi.TargetRequest) (adminapi.Verdict, error) {
+func (s *Service) checkRemove(ctx context.Context, request adminapi.TargetRequest) (adminapi.SafetyResult, error) {
 	return s.runGuard(ctx, request.Targets, (*health.Snapshot).CheckRemove)
 }
 
-func (s *Service) runGuard(ctx context.Context, names []string, guard func(*health.Snapshot, health.Targets) []string) (adminapi.Verdict, error) {
+func (s *Service) runGuard(ctx context.Context, names []string, guard func(*health.Snapshot, health.Targets) []string) (adminapi.SafetyResult, error) {
 	current, targets, err := s.resolveOnSnapshot(ctx, names)
 	if err != nil {
-		return adminapi.Verdict{}, err
+		return adminapi.SafetyResult{}, err
 	}
 	reasons := guard(current, targets)
-	return adminapi.Verdict{Safe: len(reasons) == 0, Reasons: ensureList(reasons)}, nil
+	return adminapi.SafetyResult{Safe: len(reasons) == 0, Reasons: ensureList(reasons)}, nil
 }
 
 func (s *Service) resolveOnSnapshot(ctx context.Context, names []string) (*health.Snapshot, health.Targets, error) {

@@ -182,7 +182,7 @@ func (s *Service) drain(ctx context.Context, request adminapi.DrainRequest) (res
 			entity.State = clusterpb.Drive_DRAINING
 		}
 		response = current.CheckDrain(drained)
-		response.Started = !request.DryRun && len(response.Obstacles) == 0
+		response.Started = !request.DryRun && len(response.BlockingReasons) == 0
 		if !response.Started {
 			return nil, nil
 		}

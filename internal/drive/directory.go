@@ -10,7 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
 
-// Stalls are counted in checks and not in elapsed time, so that a paused process does not blame its drives.
+// Stalls are counted in checks and not in elapsed time, so that a paused process does not attribute the delay to its drives.
 const (
 	slowCheckCount    = 3
 	startupStallCount = 15

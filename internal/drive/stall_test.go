@@ -9,23 +9,23 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
 
-// frozenFS blocks the creation of directories until thawed is closed.
-type frozenFS struct {
+// blockingFS blocks the creation of directories until unblocked is closed.
+type blockingFS struct {
 	drivefs.FS
-	thawed chan struct{}
+	unblocked chan struct{}
 }
 
-func (f frozenFS) MakeDirectory(name string) error {
-	<-f.thawed
+func (f blockingFS) MakeDirectory(name string) error {
+	<-f.unblocked
 	return f.FS.MakeDirectory(name)
 }
 
 func TestHungWriteFailsDriveWhoseReadsComplete(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.requireError(f.appendBlocks(0, 1), nil)
-		frozen := frozenFS{f.node.Memory, make(chan struct{})}
-		defer close(frozen.thawed)
-		f.restartWith(drive.Config{Directories: []drivefs.FS{frozen}})
+		blocking := blockingFS{f.node.Memory, make(chan struct{})}
+		defer close(blocking.unblocked)
+		f.restartWith(drive.Config{Directories: []drivefs.FS{blocking}})
 		f.startAppend(f.selectExtent(2, 1), 1, 0, 1)
 		for range 118 {
 			time.Sleep(time.Second)

@@ -13,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 )
 
-// CheckDrain returns the work of a drain, and the obstacles to it. The targets have the state DRAINING.
+// CheckDrain returns the work of a drain, and the reasons that block it. The targets have the state DRAINING.
 func (s *Snapshot) CheckDrain(targets Targets) adminapi.DrainResponse {
 	return s.withChange(targets.BuildChange()).previewDrain(targets)
 }
@@ -75,7 +75,7 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 	if len(drained.Nodes) > 0 && len(s.IndexSurvey.FindUnservedSpans()) > 0 {
 		blockedReasons["some index keys have no serving leader, so their replicas cannot move"] = true
 	}
-	response.Obstacles = slices.AppendSeq([]string{}, maps.Keys(blockedReasons))
-	slices.Sort(response.Obstacles)
+	response.BlockingReasons = slices.AppendSeq([]string{}, maps.Keys(blockedReasons))
+	slices.Sort(response.BlockingReasons)
 	return response
 }

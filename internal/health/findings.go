@@ -123,11 +123,11 @@ func (s *Snapshot) addClockFindings(findings *findingList) {
 // the down nodes of its site.
 func addSiteFindings(findings *findingList, status *adminapi.Status, nodes []adminapi.Node) {
 	for _, site := range status.Sites {
-		findings.addIf(site.Dark, siteUnavailable, "%s (%d of %d nodes up): %s", site.Name, site.NodesUp, site.NodeCount, describeClientImpact(status))
+		findings.addIf(site.Unavailable, siteUnavailable, "%s (%d of %d nodes up): %s", site.Name, site.NodesUp, site.NodeCount, describeClientImpact(status))
 		findings.addIf(float64(site.AvailableBytes) < lowSpaceFraction*float64(site.CapacityBytes), spaceLow, "%s", site.Name)
 		for _, node := range nodes {
 			if node.Site == site.Name && node.State != stateRemoved {
-				addNodeFindings(findings, node, site.Dark)
+				addNodeFindings(findings, node, site.Unavailable)
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Snapshot) describeSites(nodes []adminapi.Node) []adminapi.SiteStatus {
 	sites := make([]adminapi.SiteStatus, cluster.SiteCount)
 	for index, isUnavailable := range s.findKnownUnavailableSites() {
 		site := &sites[index]
-		site.Name, site.Dark = GetSiteName(s.Map, uint32(index)), isUnavailable
+		site.Name, site.Unavailable = GetSiteName(s.Map, uint32(index)), isUnavailable
 		for _, node := range nodes {
 			if node.Site != site.Name || node.State == stateRemoved {
 				continue

@@ -10,7 +10,7 @@ import (
 // CreationPermit allows the creation of one cluster. It is kept outside the node's drives.
 type CreationPermit interface {
 	IsValid() bool
-	// Consume makes the permit invalid for good.
+	// Consume makes the permit permanently invalid.
 	Consume() error
 }
 

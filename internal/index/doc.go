@@ -24,7 +24,7 @@
 //   - Number of leading stores in a cell: The cell's load, rounded up; at least 3.
 //   - Leader transfer: From a store that has been 20% above the mean for 3 s, to one below it that is caught up
 //     and has been live for 10 s.
-//   - Move by load: From a busy cell to one with less than 91% of its load and no node down outside a dark site:
+//   - Move by load: From a busy cell to one with less than 91% of its load and no node down outside an unavailable site:
 //     within 2 s if that has half of the load, and after 8 s if it has 80%.
 //   - Move by size: Every 6 s, about range_max_bytes per leader of ranges that are not busy, to a cell that has
 //     less than 91% of its size and at least range_max_bytes less.

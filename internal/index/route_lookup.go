@@ -115,7 +115,7 @@ func (c *Client) addLookupNodes(chosen, candidates []uint32) []uint32 {
 	if len(sites) >= lookupFanOut {
 		return chosen
 	}
-	// The map can be stale while control has no leader, so its verdict only orders the candidates.
+	// The map can be stale while control has no leader, so its result only orders the candidates.
 	for _, includeDown := range []bool{false, true} {
 		for _, i := range rand.Perm(len(candidates)) {
 			nodeID, node := candidates[i], nodes[candidates[i]]

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A probe counts rounds and not elapsed time, so that a gateway that was paused does not blame its peers.
+	// A probe counts rounds and not elapsed time, so that a gateway that was paused does not attribute the delay to its peers.
 	probeRoundCount    = 6
 	probeRoundInterval = 250 * time.Millisecond
 	// probeResultLifetime bounds the traffic that requests for ReadinessPath can cause.

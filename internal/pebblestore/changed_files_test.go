@@ -147,7 +147,7 @@ func TestIdleStoreFailsWhenItsFilesChange(t *testing.T) {
 				s.checkDrive()
 				s.image.requireNoError(s.Err(), fileFaults[test.faultName](s.readLastFile(test.pattern)))
 				if s.checkDrive(); s.Err() == nil || errors.Is(s.Err(), ErrCorrupt) {
-					t.Errorf("store failure %v, expected one that leaves the verdict to the next Open", s.Err())
+					t.Errorf("store failure %v, expected one that leaves the decision to the next Open", s.Err())
 				}
 			})
 		}

@@ -126,7 +126,7 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	if err == nil {
 		err = s.prepareDatabase(initialize)
 	}
-	// The rows of a failed store are incomplete, so its failure overrides any verdict on them.
+	// The rows of a failed store are incomplete, so its failure overrides any result of their check.
 	if err = cmp.Or(s.failure.get(), err); err != nil {
 		return nil, errors.Join(err, s.database.Close())
 	}

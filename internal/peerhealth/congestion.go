@@ -26,10 +26,10 @@ const (
 	slowSitePeriod = 600 * time.Millisecond
 	idleShare      = 0.2
 	// Large objects, and the losses of a general overload, congest single sites for seconds. Within disturbanceMemory
-	// of either, the first verdict on a site needs disturbedSlowSitePeriod.
+	// of either, the first assessment of a site needs disturbedSlowSitePeriod.
 	disturbedSlowSitePeriod = 4 * time.Second
 	disturbanceMemory       = 30 * time.Second
-	// The verdict lasts minAvoidanceDuration, and twice as long as the previous one if that ended within maxAvoidanceDuration.
+	// The assessment lasts minAvoidanceDuration, and twice as long as the previous one if that ended within maxAvoidanceDuration.
 	minAvoidanceDuration = 15 * time.Second
 	maxAvoidanceDuration = 8 * time.Minute
 )
@@ -87,11 +87,11 @@ func (c *siteCongestion) hasSpareCapacity(now time.Time, period time.Duration) b
 }
 
 // slowSiteDetector finds the one site whose link or drives delay an Operation, while the others could take its load.
-// An avoided site gets no requests that could show its recovery, so the verdict expires. It is withdrawn at once
+// An avoided site gets no requests that could show its recovery, so the assessment expires. It is withdrawn at once
 // if the other sites become congested, which shows that they do not have the capacity.
 type slowSiteDetector struct {
 	sites [erasure.SiteCount]siteCongestion
-	// slowSite is avoided until endTime, unless isWithdrawn. No other verdict begins before then.
+	// slowSite is avoided until endTime, unless isWithdrawn. No other assessment begins before then.
 	slowSite    int
 	endTime     time.Time
 	duration    time.Duration

@@ -42,7 +42,7 @@ func TestSiteIsSlowOnlyIfItsCongestionOutlastsOtherCauses(t *testing.T) {
 			}
 			f.congestSites(3 * time.Second)
 			if actual, expected := f.congestSites(3*time.Second, 1), disturb == nil; actual != expected {
-				f.t.Errorf("cause %s: the verdict after 3 s is %v, expected %v", cause, actual, expected)
+				f.t.Errorf("cause %s: the assessment after 3 s is %v, expected %v", cause, actual, expected)
 			}
 			if !f.congestSites(2*time.Second, 1) {
 				f.t.Errorf("cause %s: no site is slow after 5 s, expected site 1", cause)

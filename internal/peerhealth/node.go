@@ -13,7 +13,7 @@ const (
 	// Delays lose their weight exponentially, with the time constant delayMemory.
 	delayMemory = 2 * time.Second
 	// A node's mean delay includes priorSampleCount requests without delay. One short delay therefore
-	// does not make a node slow, and the verdict on a node without requests expires.
+	// does not make a node slow, and the assessment of a node without requests expires.
 	priorSampleCount = 16
 	// A node becomes slow when its mean delay exceeds twice the lower tercile of its site
 	// plus slowDelayMargin. It remains so down to half of that.

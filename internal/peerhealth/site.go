@@ -27,7 +27,7 @@ const (
 	maxPeakLagExcess = 150 * time.Millisecond
 	// All peak lags lose 1/peakLagDecayDivisor whenever a site answers last, which the local one rarely does.
 	peakLagDecayDivisor = 128
-	// maxSiteSilence ends the verdict. By then the site's drives are stalled or unreachable one by one.
+	// maxSiteSilence ends the assessment. By then the site's drives are stalled or unreachable one by one.
 	maxSiteSilence = 3 * minStallTimeout
 )
 

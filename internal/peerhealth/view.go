@@ -2,8 +2,8 @@
 // the cluster map, the transport and the outcomes of the node's own drive requests. It sends nothing.
 //
 // Invariants:
-//  1. A verdict chooses where to write and read. It never decides what is durable.
-//  2. Every verdict from requests expires, after which the next request is the probe.
+//  1. An assessment chooses where to write and read. It never decides what is durable.
+//  2. Every assessment from requests expires, after which the next request is the probe.
 //  3. A peer is judged against its equals, so an overload or a pause of this process makes no peer stalled or slow.
 package peerhealth
 
@@ -52,7 +52,7 @@ type View struct {
 	unavailableSites [erasure.SiteCount]bool
 }
 
-// NewView returns a view that asks isReachable for the transport's verdict on a node.
+// NewView returns a view that asks isReachable for the transport's assessment of a node.
 func NewView(isReachable func(nodeID uint32) bool) *View {
 	return &View{isReachable: isReachable, drives: map[uint64]*driveState{}, nodes: map[uint32]*nodeState{}}
 }
@@ -111,7 +111,7 @@ func (v *View) FinishRequest(request Request, err error) {
 	}
 }
 
-// Assessment has the verdicts on some slots of a placement group.
+// Assessment has the health of some slots of a placement group.
 type Assessment struct {
 	// Unavailable slots are offline, unreachable, stalled, failing or in a silent site.
 	Unavailable erasure.SlotSet

@@ -85,7 +85,7 @@ func TestNodeWithRecurringStallsIsSlowUntilItRecovers(t *testing.T) {
 	})
 }
 
-func TestVerdictOnANodeWithoutRequestsExpires(t *testing.T) {
+func TestAssessmentOfANodeWithoutRequestsExpires(t *testing.T) {
 	runWithView(t, func(f *fixture) {
 		f.runLoad(time.Second, erasure.SlotSetOf(0), 60*time.Millisecond)
 		f.requireSlots("slow", f.assess(ClientRead).Slow, erasure.SlotSetOf(0))
@@ -221,7 +221,7 @@ func TestStragglersOfAllDrivesHaveACommonLimit(t *testing.T) {
 	})
 }
 
-func TestStallOfThisProcessBarelyDelaysTheVerdictOnASite(t *testing.T) {
+func TestStallOfThisProcessBarelyDelaysTheAssessmentOfASite(t *testing.T) {
 	runWithView(t, func(f *fixture) {
 		for _, lag := range []time.Duration{600 * time.Millisecond, 250 * time.Millisecond} {
 			requests := []Request{f.startRequest(ClientRead, 0), f.startRequest(ClientRead, 3)}
@@ -238,7 +238,7 @@ func TestStallOfThisProcessBarelyDelaysTheVerdictOnASite(t *testing.T) {
 	})
 }
 
-func TestLateAnswerFromAnotherSiteDoesNotDelayTheVerdictOnASite(t *testing.T) {
+func TestLateAnswerFromAnotherSiteDoesNotDelayTheAssessmentOfASite(t *testing.T) {
 	runWithView(t, func(f *fixture) {
 		late := f.startRequest(ClientRead, 1)
 		time.Sleep(600 * time.Millisecond)

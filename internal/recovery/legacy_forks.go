@@ -166,8 +166,8 @@ type truncation struct {
 	isTotal bool
 }
 
-// forkVerdict tells which links and checkpoints belong to a discarded history. The zero value keeps all.
-type forkVerdict struct {
+// forkResolution tells which links and checkpoints belong to a discarded history. The zero value keeps all.
+type forkResolution struct {
 	// truncations are indexed by the ID of the discarded leadership, and have the successor that starts first.
 	truncations map[uint64]truncation
 	// isAmbiguous reports evidence of two histories that truncations do not separate.
@@ -205,7 +205,7 @@ func (r *leadershipRecord) isReplayedBy(base *recoverypb.Base) bool {
 }
 
 // judgeForks compares the leaderships. Restored voters elect leaders even if they were started by mistake.
-func (h *history) judgeForks() forkVerdict {
+func (h *history) judgeForks() forkResolution {
 	if idle := h.listRecoveredIdleLeaderships(); len(idle) > 0 {
 		return h.judgeForksWithout(idle)
 	}
@@ -224,14 +224,14 @@ func (h *history) judgeForks() forkVerdict {
 }
 
 // dropUnneededTruncations removes those of v that concern no base.
-func (h *history) dropUnneededTruncations(v forkVerdict) {
+func (h *history) dropUnneededTruncations(v forkResolution) {
 	// The spans do not matter here, because each child of a split logs the pending batches of its parent whole.
 	maps.DeleteFunc(v.truncations, func(_ uint64, t truncation) bool { return !slices.ContainsFunc(h.bases, t.discarded.isReplayedBy) })
 }
 
 // findIdleForkStartMs returns the first election of a history that v keeps although no row of any range has changed
 // since, or zero. It is also zero if voters have returned, and for undelete, which follows the running history.
-func (h *history) findIdleForkStartMs(v forkVerdict) (idleStartMs int64) {
+func (h *history) findIdleForkStartMs(v forkResolution) (idleStartMs int64) {
 	for _, t := range v.truncations {
 		if v.hasReturn || h.bases[0].ReplayFromMs != 0 {
 			return 0
@@ -269,7 +269,7 @@ func (h *history) hasForkBeforeRecovery(sinceMs int64) bool {
 
 // orderLeaderships applies rules 1 to 5. The proof can concern other keys than those of the bases, because the children
 // of a split in one history overlap no position of the other.
-func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
+func (h *history) orderLeaderships(table leadershipTable) forkResolution {
 	isIncarnationForked := map[uint64]bool{}
 	table.visitPairs(func(r, other *leadershipRecord) {
 		if !r.canFollow(other) && !other.canFollow(r) {
@@ -291,7 +291,7 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 			isServed[other] = isServed[other] || isServed[r] && r.findFirstEntry(other) == entryPresent
 		}
 	}
-	v := forkVerdict{truncations: map[uint64]truncation{}}
+	v := forkResolution{truncations: map[uint64]truncation{}}
 	for r, others := range earlier {
 		for _, other := range others {
 			// r can have only an empty entry of the served history, or an earlier time than its predecessor.
@@ -311,13 +311,13 @@ func (h *history) orderLeaderships(table leadershipTable) forkVerdict {
 	return v
 }
 
-func (v forkVerdict) isTruncated(r *leadershipRecord) bool {
+func (v forkResolution) isTruncated(r *leadershipRecord) bool {
 	_, isTruncated := v.truncations[r.Id]
 	return isTruncated
 }
 
 // addTruncation combines a truncation with the known one of discarded, so that both apply.
-func (v forkVerdict) addTruncation(discarded, successor *leadershipRecord) {
+func (v forkResolution) addTruncation(discarded, successor *leadershipRecord) {
 	t, isKnown := v.truncations[discarded.Id]
 	if !isKnown {
 		t = truncation{discarded: discarded, successor: successor, resumePosition: successor.getResumePosition()}
@@ -336,14 +336,14 @@ func (v forkVerdict) addTruncation(discarded, successor *leadershipRecord) {
 }
 
 // keepsOnlyCommonEntry reports whether nothing remains of r after its empty first entry, which other has too.
-func (v forkVerdict) keepsOnlyCommonEntry(r, other *leadershipRecord) bool {
+func (v forkResolution) keepsOnlyCommonEntry(r, other *leadershipRecord) bool {
 	t, isTruncated := v.truncations[r.Id]
 	isEmpty := !r.Last.IsAfter(r.First) || isTruncated && !t.resumePosition.IsAfter(r.First)
 	return isEmpty && other.findEntry(r.Leadership, r.First.GetIndex()) == entryPresent
 }
 
 // isSeparated reports whether what remains of r and other is known to fit into one history.
-func (v forkVerdict) isSeparated(r, other *leadershipRecord, isServed map[*leadershipRecord]bool) bool {
+func (v forkResolution) isSeparated(r, other *leadershipRecord, isServed map[*leadershipRecord]bool) bool {
 	t, isOtherTruncated := v.truncations[other.Id]
 	switch {
 	case v.truncations[r.Id].isTotal || other.isLaterThan(r): // The reverse pair decides.
@@ -367,7 +367,7 @@ func (r *leadershipRecord) repeatsUnknownLinks(other *leadershipRecord) bool {
 
 // isDiscarded reports whether the change at position, which link covers, belongs to a discarded history. A link
 // without a leadership can belong to either.
-func (v forkVerdict) isDiscarded(link *backuppb.Link, position *backuppb.Position) bool {
+func (v forkResolution) isDiscarded(link *backuppb.Link, position *backuppb.Position) bool {
 	if link.Leadership == nil {
 		return len(v.listTruncations(link.Span, position)) > 0
 	}
@@ -385,7 +385,7 @@ func (t truncation) isShared(position *backuppb.Position) bool {
 }
 
 // listTruncations returns those that precede position for any of keys.
-func (v forkVerdict) listTruncations(keys *backuppb.KeySpan, position *backuppb.Position) (truncations []truncation) {
+func (v forkResolution) listTruncations(keys *backuppb.KeySpan, position *backuppb.Position) (truncations []truncation) {
 	for _, t := range v.truncations {
 		if (t.discarded.ownsKeysOf(keys, position) || t.successor.ownsKeysOf(keys, position)) && position.IsAfter(t.resumePosition) {
 			truncations = append(truncations, t)
@@ -395,7 +395,7 @@ func (v forkVerdict) listTruncations(keys *backuppb.KeySpan, position *backuppb.
 }
 
 // removeDiscarded removes the links and the batches of a discarded history from set, and returns those batches.
-func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) (removed []*backuppb.ChangeBatch) {
+func (v forkResolution) removeDiscarded(set *backuppb.ChangeSet) (removed []*backuppb.ChangeBatch) {
 	set.Links = slices.DeleteFunc(set.Links, func(link *backuppb.Link) bool {
 		if !v.isDiscarded(link, link.Last) {
 			return false
@@ -415,14 +415,14 @@ func (v forkVerdict) removeDiscarded(set *backuppb.ChangeSet) (removed []*backup
 	return removed
 }
 
-func (v forkVerdict) isCheckpointDiscarded(manifest *backuppb.Manifest) bool {
+func (v forkResolution) isCheckpointDiscarded(manifest *backuppb.Manifest) bool {
 	t, isTruncated := v.truncations[manifest.Leadership.GetId()]
 	return isTruncated && (t.isTotal || !t.successor.First.IsAfter(manifest.Position) || t.successor.findLastEntry(manifest.Leadership) == entryAbsent)
 }
 
-// isSurvivorInDoubt reports whether the surviving replicas of base can have a discarded history. They do not if
+// mayHaveDiscardedHistory reports whether the surviving replicas of base can have a discarded history. They do not if
 // only the later history has reached their generation.
-func (v forkVerdict) isSurvivorInDoubt(base *recoverypb.Base, table leadershipTable) bool {
+func (v forkResolution) mayHaveDiscardedHistory(base *recoverypb.Base, table leadershipTable) bool {
 	if base.Checkpoint != nil || len(v.listTruncations(base.Span, base.Position)) == 0 {
 		return false
 	}
@@ -441,7 +441,7 @@ func (v forkVerdict) isSurvivorInDoubt(base *recoverypb.Base, table leadershipTa
 }
 
 // replaceDiscardedBases completes h.forks with the leaderships of all checkpoints, and returns h.bases without the
-// rows of a discarded history. If no other checkpoint has the keys of one, it is kept and the verdict is ambiguous.
+// rows of a discarded history. If no other checkpoint has the keys of one, it is kept and the resolution is ambiguous.
 func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoverypb.Base, err error) {
 	manifests, err := readManifests(ctx, drive.NewClient(h.transport), h.inventory)
 	if err != nil {
@@ -456,8 +456,8 @@ func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoveryp
 	kept := selectManifests(slices.DeleteFunc(manifests, h.forks.isCheckpointDiscarded), h.schema.Store, h.inventory)
 	candidates := indexBases(listCheckpointBases(kept))
 	for _, base := range h.bases {
-		isInDoubt := h.forks.isSurvivorInDoubt(base, h.leaderships)
-		if !isInDoubt && (base.Checkpoint == nil || !h.forks.isCheckpointDiscarded(base.Checkpoint)) {
+		mayBeDiscarded := h.forks.mayHaveDiscardedHistory(base, h.leaderships)
+		if !mayBeDiscarded && (base.Checkpoint == nil || !h.forks.isCheckpointDiscarded(base.Checkpoint)) {
 			bases = append(bases, base)
 			continue
 		}
@@ -466,14 +466,14 @@ func (h *history) replaceDiscardedBases(ctx context.Context) (bases []*recoveryp
 			continue
 		}
 		replacements, err := assignBases([]*backuppb.KeySpan{base.Span}, candidates.Find(base.Span))
-		if err != nil || isInDoubt && base.IsTrusted {
+		if err != nil || mayBeDiscarded && base.IsTrusted {
 			h.forks.isAmbiguous = true
 			bases = append(bases, base)
 			continue
 		}
 		for _, replacement := range replacements {
 			replacement.ForkVersion, replacement.RequiredPosition = replacement.Checkpoint.ForkVersion, base.RequiredPosition
-			if isInDoubt {
+			if mayBeDiscarded {
 				replacement.RequiredPosition = cmp.Or(base.RequiredPosition, base.Position)
 			}
 		}

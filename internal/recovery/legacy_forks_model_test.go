@@ -182,17 +182,17 @@ func generateForkModel(seed uint64) *forkModel {
 	return m
 }
 
-// recoverRange returns the verdict for r, and the IDs of the batches of its keys that it lacks or has in excess.
-func (m *forkModel) recoverRange(r modelRange) (verdict forkVerdict, missing, excess []int64) {
+// recoverRange returns the resolution for r, and the IDs of the batches of its keys that it lacks or has in excess.
+func (m *forkModel) recoverRange(r modelRange) (resolution forkResolution, missing, excess []int64) {
 	h := newJudgedHistory(&recoverypb.Base{Span: makeModelSpan(r.start, r.end)}, legacyState{leaderships: leadershipTable{}, lastChangeMs: math.MaxInt64})
 	for _, message := range m.messages {
 		h.leaderships.addLink(message.set.Links[0], message.extentID, 0)
 	}
-	verdict = h.judgeForks()
+	resolution = h.judgeForks()
 	var kept []*backuppb.ChangeBatch
 	for _, message := range m.messages {
 		set := &backuppb.ChangeSet{Links: slices.Clone(message.set.Links), Batches: slices.Clone(message.set.Batches)}
-		verdict.removeDiscarded(set)
+		resolution.removeDiscarded(set)
 		kept = append(kept, set.Batches...)
 	}
 	subtractBatches := func(batches, others []*backuppb.ChangeBatch) (ids []int64) {
@@ -203,7 +203,7 @@ func (m *forkModel) recoverRange(r modelRange) (verdict forkVerdict, missing, ex
 		}
 		return ids
 	}
-	return verdict, subtractBatches(r.batches, kept), subtractBatches(kept, r.batches)
+	return resolution, subtractBatches(r.batches, kept), subtractBatches(kept, r.batches)
 }
 
 func (m *forkModel) formatLog() string {
@@ -223,15 +223,15 @@ func (m *forkModel) formatLog() string {
 	return text.String()
 }
 
-func TestVerdictsOfGeneratedHistoriesAreSafe(t *testing.T) {
+func TestResolutionsOfGeneratedHistoriesAreSafe(t *testing.T) {
 	var forkCount, ambiguousCount int
 	for seed := range uint64(*modelSeedCount) {
 		m := generateForkModel(seed)
 		var isAmbiguous, hasTruncations bool
 		var missing, excess []int64
 		for _, r := range m.ranges {
-			verdict, rangeMissing, rangeExcess := m.recoverRange(r)
-			isAmbiguous, hasTruncations = isAmbiguous || verdict.isAmbiguous, hasTruncations || len(verdict.truncations) > 0
+			resolution, rangeMissing, rangeExcess := m.recoverRange(r)
+			isAmbiguous, hasTruncations = isAmbiguous || resolution.isAmbiguous, hasTruncations || len(resolution.truncations) > 0
 			missing, excess = append(missing, rangeMissing...), append(excess, rangeExcess...)
 		}
 		hasManyTerms := slices.ContainsFunc(m.ranges, func(r modelRange) bool { return len(r.terms) > modelTermCount })

@@ -24,7 +24,7 @@ type testLeadership struct {
 	isUnlogged bool
 }
 
-func judgeTestLeaderships(leaderships ...testLeadership) forkVerdict {
+func judgeTestLeaderships(leaderships ...testLeadership) forkResolution {
 	makePosition := func(index uint64) *backuppb.Position { return &backuppb.Position{Generation: 1, Index: index} }
 	table := leadershipTable{}
 	for id, l := range leaderships {
@@ -134,13 +134,13 @@ func TestJudgeForks(t *testing.T) {
 			{previous: 15, first: 16, last: 18, startMs: 4, extentID: 4},
 		}},
 	} {
-		verdict := judgeTestLeaderships(test.leaderships...)
+		resolution := judgeTestLeaderships(test.leaderships...)
 		resumeIndexes := map[uint64]uint64{}
-		for id, truncation := range verdict.truncations {
+		for id, truncation := range resolution.truncations {
 			resumeIndexes[id] = truncation.resumePosition.Index
 		}
-		if !maps.Equal(resumeIndexes, test.resumeIndexes) || verdict.isAmbiguous != test.isAmbiguous {
-			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, verdict.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
+		if !maps.Equal(resumeIndexes, test.resumeIndexes) || resolution.isAmbiguous != test.isAmbiguous {
+			t.Errorf("%s: the truncations are %v and isAmbiguous is %v, expected %v and %v", name, resumeIndexes, resolution.isAmbiguous, test.resumeIndexes, test.isAmbiguous)
 		}
 	}
 }
@@ -161,46 +161,46 @@ func TestRangeThatWasSplitOffBeforeAForkIsNotAmbiguous(t *testing.T) {
 	addLink(1, 2, left, makePosition(1, 2), makePosition(2, 20))
 	addLink(2, 1, right, makePosition(2, 7), makePosition(2, 8))
 	addLink(3, 3, left, makePosition(2, 10), makePosition(2, 12))
-	verdict := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
-	if len(verdict.truncations) != 1 || verdict.isAmbiguous {
-		t.Errorf("the verdict is %+v, expected one truncation and no ambiguity", verdict)
+	resolution := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+	if len(resolution.truncations) != 1 || resolution.isAmbiguous {
+		t.Errorf("the resolution is %+v, expected one truncation and no ambiguity", resolution)
 	}
 }
 
 // The second history has entries 10 to 29 from a leader that has logged nothing.
 func TestForkBeforeALongUnloggedTermIsNoticed(t *testing.T) {
-	verdict := judgeTestLeaderships(
+	resolution := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
 		testLeadership{first: 10, isUnlogged: true},
 		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, ancestors: []int{1}},
 	)
-	if !verdict.truncations[0].isTotal || verdict.isAmbiguous {
-		t.Errorf("the verdict is %+v, expected that the first leadership is discarded", verdict)
+	if !resolution.truncations[0].isTotal || resolution.isAmbiguous {
+		t.Errorf("the resolution is %+v, expected that the first leadership is discarded", resolution)
 	}
 }
 
 // The second history has more unlogged terms than its leadership lists.
 func TestLegacyForkBeforeManyUnloggedTermsIsReported(t *testing.T) {
-	verdict := judgeTestLeaderships(
+	resolution := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 11, startMs: 1, extentID: 1},
 		testLeadership{first: 20, isUnlogged: true},
 		testLeadership{previous: 9, first: 30, last: 31, startMs: 2, extentID: 2, ancestors: []int{1}},
 	)
-	if len(verdict.truncations) == 0 && !verdict.isAmbiguous {
+	if len(resolution.truncations) == 0 && !resolution.isAmbiguous {
 		t.Error("the fork is neither truncated nor reported")
 	}
 }
 
 // The last leadership continues the first. Its first link repeats a part of either chain.
 func TestReturnAfterALongUnloggedTermIsRecognized(t *testing.T) {
-	verdict := judgeTestLeaderships(
+	resolution := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
 		testLeadership{first: 21, isUnlogged: true},
 		testLeadership{previous: 18, first: 50, last: 60, startMs: 3, extentID: 3, ancestors: []int{2, 0}},
 	)
-	if !verdict.truncations[1].isTotal || len(verdict.truncations) != 1 {
-		t.Errorf("the verdict is %+v, expected that only the second history is discarded", verdict)
+	if !resolution.truncations[1].isTotal || len(resolution.truncations) != 1 {
+		t.Errorf("the resolution is %+v, expected that only the second history is discarded", resolution)
 	}
 }
 
@@ -225,8 +225,8 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 		table.addLink(&backuppb.Link{Previous: previous, Last: last, Leadership: leadership}, id, 0)
 	}
 	isSeparated := func() bool {
-		verdict := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
-		return len(verdict.truncations) == 1 && !verdict.isAmbiguous
+		resolution := newJudgedHistory(&recoverypb.Base{}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		return len(resolution.truncations) == 1 && !resolution.isAmbiguous
 	}
 	addLink(1, 1, &backuppb.KeySpan{}, makePosition(1, 9), makePosition(1, 10), makePosition(1, 150))
 	addLink(2, 1, &backuppb.KeySpan{}, makePosition(1, 9), makePosition(1, 10), makePosition(1, 145))
@@ -241,12 +241,12 @@ func TestSplitUnderLoadAfterAForkIsNotAmbiguous(t *testing.T) {
 
 // The third leadership continues the second, and its first link starts by chance where those of the first end.
 func TestRepeatedLinkDiscardsNoServedLeadership(t *testing.T) {
-	verdict := judgeTestLeaderships(
+	resolution := judgeTestLeaderships(
 		testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 		testLeadership{previous: 9, first: 10, last: 22, startMs: 2, extentID: 2},
 		testLeadership{previous: 20, first: 60, last: 70, startMs: 3, extentID: 3},
 	)
-	if _, isTruncated := verdict.truncations[1]; isTruncated {
+	if _, isTruncated := resolution.truncations[1]; isTruncated {
 		t.Error("the served leadership is discarded")
 	}
 }
@@ -262,9 +262,9 @@ func TestBatchThatADiscardedSiblingHasLoggedIsRemoved(t *testing.T) {
 		table.addLink(links[id], id+1, 0)
 	}
 	isRemoved := func(keys *backuppb.KeySpan) bool {
-		verdict := newJudgedHistory(&recoverypb.Base{Span: keys}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
+		resolution := newJudgedHistory(&recoverypb.Base{Span: keys}, legacyState{leaderships: table, lastChangeMs: math.MaxInt64}).judgeForks()
 		set := &backuppb.ChangeSet{Links: slices.Clone(links[:1]), Batches: []*backuppb.ChangeBatch{{Span: &backuppb.KeySpan{}, Position: makePosition(15)}}}
-		return len(verdict.removeDiscarded(set)) == 1
+		return len(resolution.removeDiscarded(set)) == 1
 	}
 	if !isRemoved(left) {
 		t.Fatal("the batch is kept for the keys of the range that has logged it")
@@ -288,18 +288,18 @@ func TestOnlyKeyChangesThatABaseWouldReplayCountAsDiscarded(t *testing.T) {
 		"a base that ignores the log": {&recoverypb.Base{IgnoresLog: true}, []byte("o"), false},
 		"an earlier incarnation":      {&recoverypb.Base{Position: &backuppb.Position{Generation: recoveredGeneration}}, []byte("o"), false},
 	} {
-		verdict := judgeTestLeaderships(
+		resolution := judgeTestLeaderships(
 			testLeadership{previous: 9, first: 10, last: 20, startMs: 1, extentID: 1},
 			testLeadership{previous: 9, first: 10, last: 12, startMs: 2, extentID: 2},
 		)
-		leadership := verdict.truncations[0].discarded.Leadership
+		leadership := resolution.truncations[0].discarded.Leadership
 		changes := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: test.key})
 		message, _ := (&backuppb.ChangeSet{
 			MapVersion: 4,
 			Links:      []*backuppb.Link{{Last: leadership.Last, Leadership: leadership}},
 			Batches:    []*backuppb.ChangeBatch{{Position: leadership.Last, Changes: changes}},
 		}).MarshalVT()
-		h := newLegacyHistory(makeHistoryRequest(vfs.NewMem(), test.base), verdict)
+		h := newLegacyHistory(makeHistoryRequest(vfs.NewMem(), test.base), resolution)
 		err := h.useLog(t.Context(), func(h *history) error { return h.addChangeSet(message, 1) })
 		if err != nil || h.hasDiscardedChanges != test.expected {
 			t.Errorf("%s: hasDiscardedChanges is %v with the error %v, expected %v", name, h.hasDiscardedChanges, err, test.expected)

@@ -37,7 +37,7 @@ func (h *history) listRecoveredIdleLeaderships() leadershipTable {
 
 // selectIdleLeaderships returns those from findIdleForkStartMs on that have keys of a fork. In a range without one,
 // a leader of that time may be the only one that has logged the changes of its crashed predecessor.
-func (h *history) selectIdleLeaderships(v forkVerdict) leadershipTable {
+func (h *history) selectIdleLeaderships(v forkResolution) leadershipTable {
 	idle, idleStartMs := leadershipTable{}, h.findIdleForkStartMs(v)
 	for key, r := range h.leaderships {
 		for _, t := range v.truncations {
@@ -51,7 +51,7 @@ func (h *history) selectIdleLeaderships(v forkVerdict) leadershipTable {
 
 // judgeForksWithout discards the links of the leaderships in idle, and compares the others. Those in idle have deleted no row,
 // so the result lacks no deletion, whichever history the recovery has kept.
-func (h *history) judgeForksWithout(idle leadershipTable) forkVerdict {
+func (h *history) judgeForksWithout(idle leadershipTable) forkResolution {
 	active := maps.Clone(h.leaderships)
 	maps.DeleteFunc(active, func(key leadershipKey, _ *leadershipRecord) bool { return idle[key] != nil })
 	v := h.orderLeaderships(active)

@@ -29,11 +29,11 @@ func TestPendingBatchesThatIdleLeadersHaveLoggedAreKept(t *testing.T) {
 	replication.AssignIncarnation(recovered, 1)
 	addLink(5, forked, recovered.Generation, 0, 1, 1)
 	h := newJudgedHistory(&recoverypb.Base{ReplayFromMs: 1}, legacyState{leaderships: table, lastChangeMsByIncarnation: map[uint64]int64{0: 2}})
-	verdict := h.judgeForks()
+	resolution := h.judgeForks()
 	for link, expectedLinkCount := range map[*backuppb.Link]int{restored: 0, restarted: 1} {
 		pending := &backuppb.ChangeBatch{Span: link.Span, Position: &backuppb.Position{Generation: 1, Index: 7}}
 		set := &backuppb.ChangeSet{Links: []*backuppb.Link{link}, Batches: []*backuppb.ChangeBatch{pending}}
-		if verdict.removeDiscarded(set); len(set.Batches) != 1 || len(set.Links) != expectedLinkCount {
+		if resolution.removeDiscarded(set); len(set.Batches) != 1 || len(set.Links) != expectedLinkCount {
 			t.Errorf("leadership %d keeps %d batches and %d links, expected 1 and %d", link.Leadership.Id, len(set.Batches), len(set.Links), expectedLinkCount)
 		}
 	}

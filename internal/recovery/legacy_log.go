@@ -22,7 +22,7 @@ import (
 // legacyState is what a history needs for those rules. Its mutex guards the fields while the log is read.
 type legacyState struct {
 	// forks selects the links and batches that are ignored.
-	forks       forkVerdict
+	forks       forkResolution
 	leaderships leadershipTable
 	// lastChangeMs is the time of the newest batch of any range that has changed a row other than a group-local one.
 	lastChangeMs int64
@@ -34,7 +34,7 @@ type legacyState struct {
 	hasDiscardedBatch bool
 }
 
-func newLegacyHistory(request historyRequest, forks forkVerdict) *history {
+func newLegacyHistory(request historyRequest, forks forkResolution) *history {
 	h := newHistory(request)
 	h.legacyState = legacyState{forks: forks, leaderships: leadershipTable{}, lastChangeMsByIncarnation: map[uint64]int64{}}
 	for _, base := range h.bases {
@@ -45,7 +45,7 @@ func newLegacyHistory(request historyRequest, forks forkVerdict) *history {
 
 // useLegacyLog is withHistory for bases of which some are not chained.
 func useLegacyLog(ctx context.Context, request historyRequest, use func(*history) error) error {
-	var forks forkVerdict
+	var forks forkResolution
 	err := newLegacyHistory(request, forks).useLog(ctx, func(h *history) (err error) {
 		if h.forks = h.judgeForks(); len(h.forks.truncations) == 0 {
 			return use(h)

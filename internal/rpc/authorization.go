@@ -99,7 +99,7 @@ func (t *Transport) LocalIdentity() Identity {
 }
 
 // checkDestination returns an error if nothing may be sent to peer. The error has no code, which the
-// caller would take for the peer's verdict on the local node.
+// caller would take for the peer's decision about the local node.
 func (t *Transport) checkDestination(peer Identity) error {
 	if err := t.authorize(peer, AnyNode); err != nil {
 		return errors.New(err.Error())

@@ -10,7 +10,7 @@ import (
 )
 
 // Silence is counted in ticks and not in elapsed time, so that a process that was itself paused
-// does not blame its peers.
+// does not attribute the delay to its peers.
 const (
 	livenessTickInterval = 250 * time.Millisecond
 	// pingTicks of silence send a ping.

@@ -69,7 +69,7 @@ type Config struct {
 	// Versions are the protocol versions of the local node. The default is release.SupportedVersions.
 	Versions release.Range
 	// Authorize returns nil if peer is one of callers. It is asked for each received request, and with
-	// AnyNode before requests are written, so its verdict applies to open connections. It must not block.
+	// AnyNode before requests are written, so its decision applies to open connections. It must not block.
 	// If it is nil, every authenticated peer has every right.
 	Authorize func(peer Identity, callers Callers) error
 	// Links holds the injected conditions of each peer in a development cluster. It is not modified.

@@ -56,15 +56,15 @@ func generateVersionSteps(seed uint64, isPruned bool) (steps []step) {
 }
 
 func TestPrunedAdditionAcceptsTheSameHistoriesAsPlainInsertion(t *testing.T) {
-	verdictCounts := map[bool]int{}
+	resultCounts := map[bool]int{}
 	for seed := range uint64(1500) {
 		expected := checkSteps(generateVersionSteps(seed, false)) == nil
 		if actual := checkSteps(generateVersionSteps(seed, true)) == nil; actual != expected {
 			t.Fatalf("seed %d: linearizable is %t, expected %t", seed, actual, expected)
 		}
-		verdictCounts[expected]++
+		resultCounts[expected]++
 	}
-	if min(verdictCounts[true], verdictCounts[false]) < 150 {
-		t.Errorf("the verdict counts are %v, expected at least 150 of each", verdictCounts)
+	if min(resultCounts[true], resultCounts[false]) < 150 {
+		t.Errorf("the result counts are %v, expected at least 150 of each", resultCounts)
 	}
 }

@@ -18,9 +18,9 @@ func TestSafeToStopCountsNoDriveThatWasJustEmptied(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		approvedCount := 0
 		for nodeIndex, member := range f.Config.Nodes {
-			verdict, err := callAdmin(f, 0, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{member.Name + ":" + member.Drives[0]}})
+			safety, err := callAdmin(f, 0, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{member.Name + ":" + member.Drives[0]}})
 			requireNoError(t, err)
-			if verdict.Safe {
+			if safety.Safe {
 				f.Disks(nodeIndex).Drives[0].Empty()
 				approvedCount++
 			}

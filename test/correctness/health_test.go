@@ -62,9 +62,9 @@ func TestCellWithoutQuorumOrReplicasIsReported(t *testing.T) {
 			if report, err := callAdmin(f, 0, adminapi.ListDamaged, adminapi.Empty{}); err == nil {
 				t.Errorf("%s: the damage report is %+v, expected an error", expectedState, report)
 			}
-			verdict, err := callAdmin(f, 0, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNodeNames(1)})
-			if verdict.Safe || err != nil {
-				t.Errorf("%s: safe-to-stop returned %+v and error %v", expectedState, verdict, err)
+			safety, err := callAdmin(f, 0, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNodeNames(1)})
+			if safety.Safe || err != nil {
+				t.Errorf("%s: safe-to-stop returned %+v and error %v", expectedState, safety, err)
 			}
 		}
 		emptyStores := func(nodeIndexes []int) {

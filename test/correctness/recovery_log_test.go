@@ -51,8 +51,8 @@ func (f *fixture) listDrives() (filesystems []*drivefs.Memory) {
 	return filesystems
 }
 
-// freezeControlLog returns a function that crashes all nodes, and removes what was appended to the catalog since the call.
-func (f *fixture) freezeControlLog() (truncateLog func()) {
+// prepareControlLogTruncation returns a function that crashes all nodes, and removes what was appended to the catalog since the call.
+func (f *fixture) prepareControlLogTruncation() (truncateLog func()) {
 	type shardFile struct {
 		driveIndex int
 		name       string
@@ -98,7 +98,7 @@ func TestRecoveryRestoresAPlacementGroupWhoseCreationWasLost(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Settings: map[string]string{"extent_max_age": "10s"}})
 				time.Sleep(maxLostWrites)
-				truncateLog := f.freezeControlLog()
+				truncateLog := f.prepareControlLogTruncation()
 				groupID := f.createOnlyWritableGroup()
 				time.Sleep(2 * maxLostWrites)
 				keys := f.putObjects(0, "photo", 2)

@@ -45,7 +45,7 @@ func (s *schedule) newCrashAtPoint() fault {
 	members := s.selectSite(site)
 	point := chooseOne(s.random, crashPoints)
 	return fault{description: fmt.Sprintf("crash %v at %s", listNames(members), point),
-		stoppedNodes: members, isMasked: site == s.victimSite, failedGateways: members,
+		stoppedNodes: members, isMasked: site == s.targetSite, failedGateways: members,
 		inject: func() { s.setCrashPoint(members, point) }, end: func() { s.removeCrashPoint(members) }}
 }
 

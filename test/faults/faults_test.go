@@ -33,14 +33,14 @@ func (s *schedule) listFaultConstructors() []func() fault {
 	}
 }
 
-// chooseNodes returns one node, a few, or all. The cluster must mask the failure of one node of the victim site;
+// chooseNodes returns one node, a few, or all. The cluster must mask the failure of one node of the target site;
 // one elsewhere adds to the permanent damage, and can exceed a site plus a drive.
 func (s *schedule) chooseNodes(maximumCount int) (members []*member, isMasked bool) {
 	count := min([]int{1, 1, 1, 2, 3, 5, len(s.members)}[s.random.IntN(7)], maximumCount)
 	for _, index := range s.random.Perm(len(s.members))[:count] {
 		members = append(members, s.members[index])
 	}
-	return members, count == 1 && members[0].site == s.victimSite
+	return members, count == 1 && members[0].site == s.targetSite
 }
 
 func (s *schedule) killNodes(members []*member, isMasked bool) fault {
@@ -92,22 +92,22 @@ func (s *schedule) newSiteLinkFailure() fault {
 }
 
 func (s *schedule) newSiteOutage() fault {
-	site := chooseOne(s.random, []int{s.victimSite, s.random.IntN(siteCount)})
-	return chooseOne(s.random, []func([]*member, bool) fault{s.killNodes, s.pauseNodes, s.isolateNodes})(s.selectSite(site), site == s.victimSite)
+	site := chooseOne(s.random, []int{s.targetSite, s.random.IntN(siteCount)})
+	return chooseOne(s.random, []func([]*member, bool) fault{s.killNodes, s.pauseNodes, s.isolateNodes})(s.selectSite(site), site == s.targetSite)
 }
 
-// listFaultsOfRepairedCluster returns the faults that must be masked only while no damage of the victim site remains.
+// listFaultsOfRepairedCluster returns the faults that must be masked only while no damage of the target site remains.
 func (s *schedule) listFaultsOfRepairedCluster() []fault {
 	linkFailure := s.newSiteLinkFailure()
 	linkFailure.isMasked = true
-	otherSite := s.selectSite((s.victimSite + 1 + s.random.IntN(siteCount-1)) % siteCount)
+	otherSite := s.selectSite((s.targetSite + 1 + s.random.IntN(siteCount-1)) % siteCount)
 	return []fault{linkFailure, chooseOne(s.random, []func([]*member, bool) fault{s.killNodes, s.pauseNodes, s.isolateNodes})(otherSite, true)}
 }
 
 // newRollingRestart claims all nodes, so that it is the only fault that stops any.
 func (s *schedule) newRollingRestart() fault {
 	members := s.selectSite(s.random.IntN(siteCount))
-	return fault{description: fmt.Sprint("rolling restart of ", listNames(members)), stoppedNodes: s.members, isMasked: members[0].site == s.victimSite,
+	return fault{description: fmt.Sprint("rolling restart of ", listNames(members)), stoppedNodes: s.members, isMasked: members[0].site == s.targetSite,
 		failedGateways: members, inject: func() {
 			for _, m := range members {
 				s.stopNodes(syscall.SIGINT, m)
@@ -159,7 +159,7 @@ func (s *schedule) newFullDrives() fault {
 }
 
 func (s *schedule) chooseExpendableDrive() dataDrive {
-	return chooseOne(s.random, []dataDrive{s.extraDrive, s.chooseDrive(s.selectSite(s.victimSite)), s.chooseDrive(s.selectSite(s.victimSite))})
+	return chooseOne(s.random, []dataDrive{s.extraDrive, s.chooseDrive(s.selectSite(s.targetSite)), s.chooseDrive(s.selectSite(s.targetSite))})
 }
 
 func (s *schedule) newCorruptDrive() fault {
@@ -193,25 +193,25 @@ func (s *schedule) newRolledBackDrive() fault {
 	return s.rollBackDirectory(target.owner, target.directory)
 }
 
-// newIndexDamage rolls back, empties or corrupts the index and control stores of a node of the victim site.
+// newIndexDamage rolls back, empties or corrupts the index and control stores of a node of the target site.
 func (s *schedule) newIndexDamage() fault {
-	victim, seed := chooseOne(s.random, s.selectSite(s.victimSite)), s.random.Uint64()
+	target, seed := chooseOne(s.random, s.selectSite(s.targetSite)), s.random.Uint64()
 	if s.random.IntN(3) == 0 {
-		return s.rollBackDirectory(victim, victim.IndexDirectory)
+		return s.rollBackDirectory(target, target.IndexDirectory)
 	}
-	damage := s.killNodes([]*member{victim}, true)
+	damage := s.killNodes([]*member{target}, true)
 	restart := damage.end
 	switch seed % 3 {
 	case 0:
 		damage.description += " and corrupt its index tables"
 		damage.end = func() {
-			s.damageFiles(seed, listFiles(victim.IndexDirectory, ".sst"), flipBits)
+			s.damageFiles(seed, listFiles(target.IndexDirectory, ".sst"), flipBits)
 			restart()
 		}
 	default:
 		damage.description += " and empty its index directory"
 		damage.end = func() {
-			s.emptyDirectory(victim.IndexDirectory)
+			s.emptyDirectory(target.IndexDirectory)
 			restart()
 		}
 	}

@@ -43,22 +43,22 @@ func (c *testCluster) pushLeaderships(target *member) {
 	}
 }
 
-// damageStores damages a subset of the files on victim's index drive. Its replicas are then pushed to
+// damageStores damages a subset of the files on target's index drive. Its replicas are then pushed to
 // lead, and to send snapshots to recipient, whose index directory is emptied.
-func (c *testCluster) damageStores(victim, recipient *member, damage func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string)) {
+func (c *testCluster) damageStores(target, recipient *member, damage func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string)) {
 	var olderImages []storedamage.Image
 	for range 2 { // Each restart flushes the stores and starts new WALs.
-		c.restartNodes([]*member{victim}, func() { olderImages = append(olderImages, c.readIndexDirectory(victim)) })
+		c.restartNodes([]*member{target}, func() { olderImages = append(olderImages, c.readIndexDirectory(target)) })
 		time.Sleep(3 * time.Second)
 	}
-	c.restartNodes([]*member{victim}, func() {
-		image, description := damage(c.readIndexDirectory(victim), olderImages)
-		c.logEvent("damage on %s: %s", victim.Name, description)
-		c.writeIndexDirectory(victim, image)
+	c.restartNodes([]*member{target}, func() {
+		image, description := damage(c.readIndexDirectory(target), olderImages)
+		c.logEvent("damage on %s: %s", target.Name, description)
+		c.writeIndexDirectory(target, image)
 	})
-	c.pushLeaderships(victim)
+	c.pushLeaderships(target)
 	c.restartNodes([]*member{recipient}, func() { c.emptyDirectory(recipient.IndexDirectory) })
-	c.pushLeaderships(victim)
+	c.pushLeaderships(target)
 }
 
 // useWrongDirectories restarts the members on the images of buildImage. The returned function restarts them on their own.
@@ -106,26 +106,26 @@ func buildForeignImages(t *testing.T) map[string]storedamage.Image {
 
 // The faults below claim all nodes, so that no other fault of their episode stops any.
 
-func (s *schedule) chooseVictimPair() (first, second *member) {
-	members := s.selectSite(s.victimSite)
+func (s *schedule) chooseTargetPair() (first, second *member) {
+	members := s.selectSite(s.targetSite)
 	order := s.random.Perm(len(members))
 	return members[order[0]], members[order[1]]
 }
 
 func (s *schedule) newStoreDamage() fault {
-	victim, recipient := s.chooseVictimPair()
+	target, recipient := s.chooseTargetPair()
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	prefix := chooseOne(s.random, []string{"", node.IndexStoreDirectory + "/", node.ControlStoreDirectory + "/"})
-	return fault{description: "damage files in the index directory of " + victim.Name, stoppedNodes: s.members, inject: func() {
-		s.damageStores(victim, recipient, func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string) {
+	return fault{description: "damage files in the index directory of " + target.Name, stoppedNodes: s.members, inject: func() {
+		s.damageStores(target, recipient, func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string) {
 			return storedamage.Damage(random, current, older, prefix)
 		})
 	}}
 }
 
 func (s *schedule) newWrongDirectories() fault {
-	first, second := s.chooseVictimPair()
-	members := chooseOne(s.random, [][]*member{{first}, s.selectSite(s.victimSite)})
+	first, second := s.chooseTargetPair()
+	members := chooseOne(s.random, [][]*member{{first}, s.selectSite(s.targetSite)})
 	description, buildImage := "unmounted", func(*member) storedamage.Image { return nil }
 	switch s.random.IntN(3) {
 	case 0:
@@ -160,7 +160,7 @@ func (c *testCluster) copyMachines(members []*member, includesDrives bool) (rest
 }
 
 func (s *schedule) newSiteRestore() fault {
-	members, includesDrives := s.selectSite(s.victimSite), s.random.IntN(2) == 0
+	members, includesDrives := s.selectSite(s.targetSite), s.random.IntN(2) == 0
 	var restore func()
 	return fault{description: fmt.Sprintf("restore %v (data drives too: %t)", listNames(members), includesDrives), stoppedNodes: s.members,
 		inject: func() { restore = s.copyMachines(members, includesDrives) }, end: func() { s.restartNodes(members, restore) }}

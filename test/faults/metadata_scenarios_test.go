@@ -129,8 +129,8 @@ func TestLostCellIsCritical(t *testing.T) {
 	if status.Health != adminapi.SeverityCritical || status.Index.VotersUp != 0 {
 		t.Errorf("health is %s with %d index voters, expected critical with 0", status.Health, status.Index.VotersUp)
 	}
-	verdict, err := adminapi.CheckStop.Call(t.Context(), c.newAdminClient(), adminapi.TargetRequest{Targets: listNames(c.members[:1])})
-	if err == nil && verdict.Safe {
+	safety, err := adminapi.CheckStop.Call(t.Context(), c.newAdminClient(), adminapi.TargetRequest{Targets: listNames(c.members[:1])})
+	if err == nil && safety.Safe {
 		t.Error("safe-to-stop approved a node")
 	}
 }

@@ -28,11 +28,11 @@ func (m machines) EmptyDrive(index, driveIndex int) {
 	m.emptyDirectory(m.members[index].Drives[driveIndex])
 }
 
-// destroyMachineAndDrive restarts victim on empty drives, and empties drive under its running node.
-func (c *testCluster) destroyMachineAndDrive(victim *member, drive string) {
-	c.logEvent("empty every drive of %s, and %s", victim.Name, drive)
-	c.restartNodes([]*member{victim}, func() {
-		for _, directory := range append([]string{victim.IndexDirectory, drive}, victim.Drives...) {
+// destroyMachineAndDrive restarts target on empty drives, and empties drive under its running node.
+func (c *testCluster) destroyMachineAndDrive(target *member, drive string) {
+	c.logEvent("empty every drive of %s, and %s", target.Name, drive)
+	c.restartNodes([]*member{target}, func() {
+		for _, directory := range append([]string{target.IndexDirectory, drive}, target.Drives...) {
 			c.emptyDirectory(directory)
 		}
 	})

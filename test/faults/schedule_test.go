@@ -44,11 +44,11 @@ func newScheduleWorkload() workload.Specification {
 // schedule injects a seeded sequence of faults.
 //
 // Faults that end can hit any nodes, in any number. Permanent damage stays within what P1 promises:
-// any drives and index directories of victimSite, and extraDrive. An operator follows, who does whatever the guards approve.
+// any drives and index directories of targetSite, and extraDrive. An operator follows, who does whatever the guards approve.
 type schedule struct {
 	*testCluster
 	random     *rand.Rand
-	victimSite int
+	targetSite int
 	extraDrive dataDrive
 	// foreignImages has the index directories of another cluster, by node name.
 	foreignImages map[string]storedamage.Image
@@ -78,8 +78,8 @@ func runSchedule(t *testing.T, seed uint64) {
 	}
 	s := &schedule{foreignImages: buildForeignImages(t), testCluster: startCluster(t, settings), random: rand.New(rand.NewPCG(seed, 0))}
 	s.watchHealth()
-	s.victimSite = s.random.IntN(siteCount)
-	s.extraDrive = s.chooseDrive(s.selectOthers(s.selectSite(s.victimSite)))
+	s.targetSite = s.random.IntN(siteCount)
+	s.extraDrive = s.chooseDrive(s.selectOthers(s.selectSite(s.targetSite)))
 	running := s.startLoad(newScheduleWorkload(), schedulePutRate)
 	time.Sleep(3 * time.Second)
 	start := time.Now()
@@ -99,7 +99,7 @@ func runSchedule(t *testing.T, seed uint64) {
 		s.runEpisode([]fault{masked})
 	}
 	// The guards cannot know of silent damage, so the operator starts after the scrub, beside damage that the nodes notice.
-	s.destroyMachineAndDrive(chooseOne(s.random, s.selectSite(s.victimSite)), s.extraDrive.directory)
+	s.destroyMachineAndDrive(chooseOne(s.random, s.selectSite(s.targetSite)), s.extraDrive.directory)
 	s.runOperator(seed, 20*time.Second)
 	s.verifyRecovery(running)
 }

@@ -19,8 +19,8 @@ func (c *testCluster) replaceExecutable(linkPath, target string) {
 	for site := range siteCount {
 		members := c.selectSite(site)
 		c.waitUntil(convergenceTimeout, func() error {
-			if verdict := callAdmin(c, adminapi.CheckStop, adminapi.TargetRequest{Targets: listNames(members)}); !verdict.Safe {
-				return fmt.Errorf("safe-to-stop refuses site %d: %+v", site+1, verdict)
+			if safety := callAdmin(c, adminapi.CheckStop, adminapi.TargetRequest{Targets: listNames(members)}); !safety.Safe {
+				return fmt.Errorf("safe-to-stop refuses site %d: %+v", site+1, safety)
 			}
 			return nil
 		})

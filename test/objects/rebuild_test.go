@@ -22,7 +22,7 @@ func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 		f.Kill(f.ListSite(unavailableSite)...)
 		f.WaitUntil(func() error {
 			if !f.Node(0).Control.Map().FindUnavailableSites()[unavailableSite] {
-				return errors.New("the site is not dark")
+				return errors.New("the site is not unavailable")
 			}
 			return nil
 		})
@@ -58,7 +58,7 @@ func TestTwoMachinesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 		f.Kill(f.ListSite(2)...)
 		f.WaitUntil(func() error {
 			if !client.Map().FindUnavailableSites()[2] {
-				return errors.New("the site is not dark")
+				return errors.New("the site is not unavailable")
 			}
 			return nil
 		})
@@ -73,7 +73,7 @@ func TestTwoMachinesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 	}, "rebuild_delay=10s")
 }
 
-// The writer is in the dark site, and leaves its extent open.
+// The writer is in the unavailable site, and leaves its extent open.
 func TestOpenExtentIsRebuiltWithoutASiteAndTwoMachines(t *testing.T) {
 	runWithDrives(t, 2, func(t *testing.T, f *fixture) {
 		data := generateBytes(1, 200_000)

@@ -10,9 +10,9 @@ import (
 	"github.com/tristore/tristore/internal/object"
 )
 
-// freezeReplicasOfASite separates the index replicas of a site without the leader from the other sites.
+// isolateReplicasOfASite separates the index replicas of a site without the leader from the other sites.
 // It returns that site's node without a replica, which still reaches all nodes.
-func (f *fixture) freezeReplicasOfASite() (gatewayIndex int) {
+func (f *fixture) isolateReplicasOfASite() (gatewayIndex int) {
 	ranges, err := f.Node(0).Index.ListRanges(f.t.Context())
 	requireError(f.t, err, nil)
 	route := ranges[0].Route
@@ -20,10 +20,10 @@ func (f *fixture) freezeReplicasOfASite() (gatewayIndex int) {
 	if slices.Contains(f.ListNodeIDs(members...), route.LeaderNodeId) {
 		members = f.ListSite(2)
 	}
-	var frozen []int
+	var isolated []int
 	for _, nodeIndex := range members {
 		if slices.Contains(route.NodeIds, f.ListNodeIDs(nodeIndex)[0]) {
-			frozen = append(frozen, nodeIndex)
+			isolated = append(isolated, nodeIndex)
 		} else {
 			gatewayIndex = nodeIndex
 		}
@@ -33,7 +33,7 @@ func (f *fixture) freezeReplicasOfASite() (gatewayIndex int) {
 	requireError(f.t, err, nil)
 	time.Sleep(time.Second)
 	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(members, nodeIndex) })
-	f.Network.Partition(f.ListNodeIDs(frozen...), f.ListNodeIDs(others...))
+	f.Network.Partition(f.ListNodeIDs(isolated...), f.ListNodeIDs(others...))
 	return gatewayIndex
 }
 
@@ -77,7 +77,7 @@ func TestCompletionFromAStalePeekCommitsOnlyTheCurrentParts(t *testing.T) {
 				uploadID, err := f.store().CreateUpload(t.Context(), f.toAddress(key), object.Upload{})
 				requireError(t, err, nil)
 				parts := putPart(f, uploadID, "old")
-				gatewayIndex := f.freezeReplicasOfASite()
+				gatewayIndex := f.isolateReplicasOfASite()
 				scenario.change(f, upload{uploadID, parts})
 
 				client := f.Node(gatewayIndex).Index

@@ -70,10 +70,10 @@ func call[Request, Response any](client *adminapi.Client, endpoint adminapi.Endp
 	return endpoint.Call(ctx, client, request)
 }
 
-func (o *Operator) isApproved(guard adminapi.Endpoint[adminapi.TargetRequest, adminapi.Verdict], targets ...string) bool {
-	verdict, err := call(o.NewClient(), guard, adminapi.TargetRequest{Targets: targets})
-	o.Logf("operator: %s %v: %+v, error %v", guard.Path, targets, verdict, err)
-	return err == nil && verdict.Safe
+func (o *Operator) isApproved(guard adminapi.Endpoint[adminapi.TargetRequest, adminapi.SafetyResult], targets ...string) bool {
+	safety, err := call(o.NewClient(), guard, adminapi.TargetRequest{Targets: targets})
+	o.Logf("operator: %s %v: %+v, error %v", guard.Path, targets, safety, err)
+	return err == nil && safety.Safe
 }
 
 func (o *Operator) listNames(indexes ...int) (names []string) {
@@ -153,7 +153,7 @@ func (o *Operator) formatDrive(index, driveIndex int) string {
 	return o.Nodes[index].Name + ":" + o.Nodes[index].Drives[driveIndex]
 }
 
-func (o *Operator) emptyDrivesIfApproved(guard adminapi.Endpoint[adminapi.TargetRequest, adminapi.Verdict], index int) {
+func (o *Operator) emptyDrivesIfApproved(guard adminapi.Endpoint[adminapi.TargetRequest, adminapi.SafetyResult], index int) {
 	for driveIndex := range o.Nodes[index].Drives {
 		if target := o.formatDrive(index, driveIndex); o.isApproved(guard, target) {
 			o.Logf("operator: empty %s", target)

@@ -23,8 +23,8 @@ var outageDuration = flag.Duration("outage-duration", 0, "virtual time that each
 
 // In these tests, the seals of extents wait for nodes that stay down. Node 0 always runs.
 const (
-	// darkSite goes down. The gateway with that index is in it.
-	darkSite = 1
+	// unavailableSite goes down. The gateway with that index is in it.
+	unavailableSite = 1
 	// holderSite then has the only reachable shards of the two-site extents.
 	holderSite = 2
 )
@@ -56,11 +56,11 @@ func (s *simulation) putObject(gateway int) (string, *clusterpb.Locator) {
 	return key, row.Locators[0]
 }
 
-// putTwoSiteObject writes through a gateway of darkSite that it first cuts off from site 0.
+// putTwoSiteObject writes through a gateway of unavailableSite that it first cuts off from site 0.
 func (s *simulation) putTwoSiteObject() (string, *clusterpb.Locator) {
-	s.cluster.Network.Partition(s.cluster.ListNodeIDs(darkSite), s.cluster.ListNodeIDs(s.cluster.ListSite(0)[1:]...))
+	s.cluster.Network.Partition(s.cluster.ListNodeIDs(unavailableSite), s.cluster.ListNodeIDs(s.cluster.ListSite(0)[1:]...))
 	time.Sleep(3 * time.Second)
-	key, locator := s.putObject(darkSite)
+	key, locator := s.putObject(unavailableSite)
 	if site, isExcluded := erasure.Geometry(locator.Geometry).ExcludedSite(); !isExcluded || site != 0 {
 		s.t.Fatalf("the object has geometry %v, expected one without site 0", erasure.Geometry(locator.Geometry))
 	}
@@ -146,7 +146,7 @@ func (s *simulation) requireOpenExtent(extentID uint64) {
 	}
 }
 
-// destroyDrivesDuringOutage crashes darkSite with an open two-site extent, and kills a gateway of another site. It
+// destroyDrivesDuringOutage crashes unavailableSite with an open two-site extent, and kills a gateway of another site. It
 // then destroys, one after another, so many drives of holderSite that only rebuilt shards can decode that extent.
 func (s *simulation) destroyDrivesDuringOutage() {
 	const killedGateway = 3
@@ -154,7 +154,7 @@ func (s *simulation) destroyDrivesDuringOutage() {
 		s.putObject(gateway)
 	}
 	_, locator := s.putTwoSiteObject()
-	s.crashNodes(s.cluster.ListSite(darkSite)...)
+	s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 	s.cluster.Kill(killedGateway)
 	s.cluster.Start(killedGateway)
 	s.waitForFindings("SITE_DARK")
@@ -172,7 +172,7 @@ func (s *simulation) destroyDrivesDuringOutage() {
 func TestLongOutageEndsWithReturnOfSite(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		s.destroyDrivesDuringOutage()
-		s.cluster.Start(s.cluster.ListSite(darkSite)...)
+		s.cluster.Start(s.cluster.ListSite(unavailableSite)...)
 		s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 		s.waitForFindings()
 		s.waitUntil("the audit completes", s.checkAudit)
@@ -183,7 +183,7 @@ func TestLongOutageEndsWithReturnOfSite(t *testing.T) {
 func TestLongOutageEndsWithDeclaredLossOfSite(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		s.destroyDrivesDuringOutage()
-		_, err := callAdmin(s, adminapi.DeclareLost, adminapi.SiteLostRequest{Site: s.cluster.Config.Nodes[darkSite].Site})
+		_, err := callAdmin(s, adminapi.DeclareLost, adminapi.SiteLostRequest{Site: s.cluster.Config.Nodes[unavailableSite].Site})
 		requireNoError(s.t, err)
 		s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 		s.putObject(0)
@@ -199,7 +199,7 @@ func TestLongOutageOfTwoNodesEndsWithTheirRemoval(t *testing.T) {
 		requireNoError(s.t, err)
 		empty := &clusterpb.Locator{ExtentId: rows[0].Id}
 		var deadNames []string
-		for _, slot := range []int{darkSite, darkSite + cluster.SiteCount} {
+		for _, slot := range []int{unavailableSite, unavailableSite + cluster.SiteCount} {
 			nodeIndex, _ := s.findDrive(empty, slot)
 			s.crashNodes(nodeIndex)
 			deadNames = append(deadNames, s.cluster.Config.Nodes[nodeIndex].Name)
@@ -236,7 +236,7 @@ func TestLongOutageLetsRecoveryListUploadsInOpenExtents(t *testing.T) {
 		time.Sleep(cluster.MaxRecoveryPointAge)
 		key, locator := s.putTwoSiteObject()
 		requireNoError(s.t, s.workload.delete(0, key).Err)
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		time.Sleep(cluster.MaxRecoveryPointAge)
 		running := slices.Concat(s.cluster.ListSite(0), s.cluster.ListSite(holderSite))
 		s.cluster.WipeIndexDisks(running...)

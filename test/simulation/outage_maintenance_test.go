@@ -46,7 +46,7 @@ func TestMaintenancePatchesMachinesDuringOutage(t *testing.T) {
 		for gateway := range s.workload.clients {
 			s.putObject(gateway)
 		}
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		startTime := time.Now()
 		var steps []string
@@ -61,7 +61,7 @@ func TestMaintenancePatchesMachinesDuringOutage(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed > 2*time.Minute {
 			s.t.Errorf("two machines took %v, expected at most a minute each", elapsed)
 		}
-		s.cluster.Start(s.cluster.ListSite(darkSite)...)
+		s.cluster.Start(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings()
 		s.readBack(history.Options{RequireReadBack: true})
 	})
@@ -70,7 +70,7 @@ func TestMaintenancePatchesMachinesDuringOutage(t *testing.T) {
 // One spare serves three requests, so the first target is the only spare of the others as soon as it has given up its votes.
 func TestConcurrentMaintenanceRequestsHandOffEachVoteOnce(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		var handoffCount, approvalCount atomic.Int32
 		tasks := []func(context.Context){func(ctx context.Context) {
@@ -104,7 +104,7 @@ func TestConcurrentMaintenanceRequestsHandOffEachVoteOnce(t *testing.T) {
 func TestDrainDoesNotLowerTheMarginOfAnApprovedStop(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		s.putObject(0)
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		holders := s.cluster.ListSite(holderSite)
 		s.waitUntil("maintenance approves the spare", func() error {
@@ -135,7 +135,7 @@ func TestDrainDoesNotLowerTheMarginOfAnApprovedStop(t *testing.T) {
 func TestMaintenanceWithoutASpareIsRefusedAndChangesNothing(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		holders := s.cluster.ListSite(holderSite)
-		s.crashNodes(append(s.cluster.ListSite(darkSite), holders[3])...)
+		s.crashNodes(append(s.cluster.ListSite(unavailableSite), holders[3])...)
 		time.Sleep(time.Minute)
 		before := s.cluster.Node(0).Control.Map()
 		steps, err := s.startMaintenance(holders[0], time.Hour)
@@ -151,13 +151,13 @@ func TestMaintenanceWithoutASpareIsRefusedAndChangesNothing(t *testing.T) {
 func TestSlotMovesInsideALiveSiteDuringOutage(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		_, threeSite := s.putObject(0)
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		s.putObject(0)
 		s.moveSlot(threeSite, holderSite)
 		s.waitUntil("no slot is rebuilding or moving", s.checkGroupsSettled)
 		s.readBack(history.Options{RequireReadBack: true})
-		s.cluster.Start(s.cluster.ListSite(darkSite)...)
+		s.cluster.Start(s.cluster.ListSite(unavailableSite)...)
 		s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 		s.waitForFindings()
 		s.readBack(history.Options{RequireReadBack: true})

@@ -29,14 +29,14 @@ func (s *simulation) getExtent(extentID uint64) *clusterpb.Extent {
 
 func TestEmptyExtentIsNotReportedAsLostAfterMovesDuringOutage(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		rows, err := s.cluster.Node(0).Control.AllocateExtents(s.t.Context(), cluster.AllocationRequest{WriterID: 1, Count: 1})
 		requireNoError(s.t, err)
 		empty := &clusterpb.Locator{ExtentId: rows[0].Id}
 		time.Sleep(10 * time.Second)
-		s.moveSlots(empty, erasure.AllSlots(12).OutsideSite(darkSite))
-		s.cluster.Start(s.cluster.ListSite(darkSite)...)
+		s.moveSlots(empty, erasure.AllSlots(12).OutsideSite(unavailableSite))
+		s.cluster.Start(s.cluster.ListSite(unavailableSite)...)
 		s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 		if row := s.getExtent(empty.ExtentId); row.Unrecoverable {
 			s.t.Errorf("the extent was never written, and has the row {%v}", row)
@@ -61,16 +61,16 @@ func TestProvisionalSealExcludesUnacknowledgedStripeThroughoutOutage(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLongOutage(t, 4, func(s *simulation) {
-				_, locator := s.putObject(darkSite)
+				_, locator := s.putObject(unavailableSite)
 				lacking := erasure.AllSlots(12).InSite(holderSite).Lowest(3)
 				for slot := range lacking.All() {
 					nodeIndex, _ := s.findDrive(locator, slot)
-					s.cluster.Network.Partition(s.cluster.ListNodeIDs(darkSite), s.cluster.ListNodeIDs(nodeIndex))
+					s.cluster.Network.Partition(s.cluster.ListNodeIDs(unavailableSite), s.cluster.ListNodeIDs(nodeIndex))
 				}
-				put := s.workload.preparePut(darkSite, "unacknowledged", 100_000)
+				put := s.workload.preparePut(unavailableSite, "unacknowledged", 100_000)
 				go put()
 				time.Sleep(20 * time.Millisecond)
-				s.crashNodes(s.cluster.ListSite(darkSite)...)
+				s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 				s.waitForFindings("SITE_DARK")
 				time.Sleep(10 * time.Second)
 				before := s.getExtent(locator.ExtentId)
@@ -84,7 +84,7 @@ func TestProvisionalSealExcludesUnacknowledgedStripeThroughoutOutage(t *testing.
 					s.t.Errorf("the provisional seal has grown from %d to %d blocks", before.BlockCount, after.BlockCount)
 				}
 				s.waitForFindings("SITE_DARK")
-				s.cluster.Start(s.cluster.ListSite(darkSite)...)
+				s.cluster.Start(s.cluster.ListSite(unavailableSite)...)
 				s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 				s.waitForFindings()
 				s.readBack(history.Options{RequireReadBack: true})
@@ -97,11 +97,11 @@ func TestProvisionalSealExcludesUnacknowledgedStripeThroughoutOutage(t *testing.
 func TestSiteIsDeclaredLostAfterAllLiveSlotsOfAnOpenExtentHaveMoved(t *testing.T) {
 	runLongOutage(t, 4, func(s *simulation) {
 		_, locator := s.putTwoSiteObject()
-		s.crashNodes(s.cluster.ListSite(darkSite)...)
+		s.crashNodes(s.cluster.ListSite(unavailableSite)...)
 		s.waitForFindings("SITE_DARK")
 		s.moveSlots(locator, erasure.AllSlots(12).InSite(holderSite))
 		s.requireOpenExtent(locator.ExtentId)
-		_, err := callAdmin(s, adminapi.DeclareLost, adminapi.SiteLostRequest{Site: s.cluster.Config.Nodes[darkSite].Site})
+		_, err := callAdmin(s, adminapi.DeclareLost, adminapi.SiteLostRequest{Site: s.cluster.Config.Nodes[unavailableSite].Site})
 		requireNoError(s.t, err)
 		s.waitUntil("every abandoned extent is sealed", s.checkNoAbandonedExtent)
 		time.Sleep(time.Minute)

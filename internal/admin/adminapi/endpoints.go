@@ -47,8 +47,8 @@ var (
 	GetSettings    = Endpoint[Empty, Settings]{http.MethodGet, "settings", notAudited}
 	ChangeSettings = Endpoint[Settings, Settings]{http.MethodPost, "settings", audited}
 
-	CheckStop      = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-stop", notAudited}
-	CheckRemove    = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-remove", notAudited}
+	CheckStop      = Endpoint[TargetRequest, SafetyResult]{http.MethodPost, "safe-to-stop", notAudited}
+	CheckRemove    = Endpoint[TargetRequest, SafetyResult]{http.MethodPost, "safe-to-remove", notAudited}
 	PrepareStop    = Endpoint[TargetRequest, StopPreparation]{http.MethodPost, "prepare-stop", audited}
 	SetMaintenance = Endpoint[MaintenanceRequest, Change]{http.MethodPost, "maintenance", audited}
 	Drain          = Endpoint[DrainRequest, DrainResponse]{http.MethodPost, "drain", audited}

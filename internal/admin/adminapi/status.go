@@ -68,7 +68,7 @@ type Finding struct {
 // SiteStatus counts the nodes and drives of a site that are not removed.
 type SiteStatus struct {
 	Name           string `json:"name"`
-	Dark           bool   `json:"dark"`
+	Unavailable    bool   `json:"dark"`
 	NodeCount      int    `json:"node_count"`
 	NodesUp        int    `json:"nodes_up"`
 	DriveCount     int    `json:"drive_count"`

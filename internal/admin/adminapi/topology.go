@@ -56,8 +56,8 @@ type TargetRequest struct {
 	Targets []string `json:"targets"`
 }
 
-// Verdict answers whether targets can be stopped or removed.
-type Verdict struct {
+// SafetyResult answers whether targets can be stopped or removed.
+type SafetyResult struct {
 	Safe    bool     `json:"safe"`
 	Reasons []string `json:"reasons"`
 }
@@ -65,7 +65,7 @@ type Verdict struct {
 // StopPreparation answers one step toward a safe stop of targets. Repeat the request while steps are pending.
 // If none is, and the stop is not safe, the request has changed nothing.
 type StopPreparation struct {
-	Verdict
+	SafetyResult
 	PendingSteps []string `json:"pending_steps"`
 }
 
@@ -82,13 +82,13 @@ type DrainRequest struct {
 	DryRun  bool     `json:"dry_run"`
 }
 
-// DrainResponse is the work that a drain has left. A drain with obstacles is not started.
+// DrainResponse is the work that a drain has left. A drain with blocking reasons is not started.
 type DrainResponse struct {
-	Started    bool     `json:"started"`
-	SlotCount  int      `json:"slot_count"`
-	Bytes      uint64   `json:"bytes"`
-	VoterCount int      `json:"voter_count"`
-	Obstacles  []string `json:"obstacles"`
+	Started         bool     `json:"started"`
+	SlotCount       int      `json:"slot_count"`
+	Bytes           uint64   `json:"bytes"`
+	VoterCount      int      `json:"voter_count"`
+	BlockingReasons []string `json:"obstacles"`
 }
 
 // ActivateRequest cancels a drain or a removal. A removed node then needs a new certificate.

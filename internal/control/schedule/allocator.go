@@ -64,7 +64,7 @@ func (l *driveLoad) addOpenExtents(count int) {
 type writableGroup struct {
 	id                             uint32
 	drives                         []*driveLoad
-	impairedSlots                  int // offline or slow, outside dark sites
+	impairedSlots                  int // offline or slow, outside unavailable sites
 	slowNodeSlots                  int
 	isFull                         bool // only the reserve of one of its drives is free
 	openExtentCount                int

@@ -3,7 +3,7 @@
 // a decision based on a stale map is rejected by the state machine.
 //
 // Invariants:
-//  1. The drives and voters of a dark site are never replaced, unless an operator removed them.
+//  1. The drives and voters of an unavailable site are never replaced, unless an operator removed them.
 //  2. A slot is not taken from a drive whose return would make an unreadable extent readable.
 //  3. A drain or a rebalance keeps the old drive in its group until every extent is copied.
 //  4. A voter is replaced only by a live spare in its own site.

@@ -15,8 +15,8 @@ const absentSite = 2
 
 func TestAddedDrivesFillInsideTheLiveSites(t *testing.T) {
 	for name, stopSite := range map[string]func(*model){
-		"dark site":        func(m *model) { m.setSilence(time.Minute, 3, 6, 9, 12, 15) },
-		"partly dark site": func(m *model) { m.setSilence(time.Minute, 3, 6, 9) },
+		"unavailable site":        func(m *model) { m.setSilence(time.Minute, 3, 6, 9, 12, 15) },
+		"partly unavailable site": func(m *model) { m.setSilence(time.Minute, 3, 6, 9) },
 		"removed site": func(m *model) {
 			m.setSilence(time.Minute, 3, 6, 9, 12, 15)
 			for nodeID := uint32(3); nodeID <= 15; nodeID += 3 {
@@ -69,7 +69,7 @@ func TestOnlyAbsentVoterIsAwaitedForFiveMinutes(t *testing.T) {
 	}{
 		"eight working voters": {func(*model) {}, 5 * time.Minute},
 		"another absent voter": {func(m *model) { m.setSilence(6*time.Second, 2) }, 20 * time.Second},
-		"a dark site":          {func(m *model) { m.setSilence(6*time.Second, 3, 6, 9, 12) }, 20 * time.Second},
+		"an unavailable site":  {func(m *model) { m.setSilence(6*time.Second, 3, 6, 9, 12) }, 20 * time.Second},
 		"a voter in maintenance": {func(m *model) {
 			node := m.Map.Nodes[2].CloneVT()
 			node.MaintenanceUntilMs = m.NowMs + 1

@@ -93,7 +93,7 @@ func TestLeaderSiteOutageMarksNoLiveNodeDownAndRebuildsNothing(t *testing.T) {
 		c.allocate(writer, 1)
 		for nodeID, node := range writer.Map().Nodes {
 			if isUnavailable := getSite(nodeID) == unavailableSite; node.Down != isUnavailable || !isUnavailable && node != before.Nodes[nodeID] {
-				t.Errorf("node %d changed to %v; site %d is dark", nodeID, node, unavailableSite)
+				t.Errorf("node %d changed to %v; site %d is unavailable", nodeID, node, unavailableSite)
 			}
 		}
 		if abandoned := c.listExtents(writer, cluster.AbandonedExtents); len(abandoned) > 0 {

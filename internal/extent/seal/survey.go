@@ -38,13 +38,13 @@ type blockEvidence struct {
 	valid, unreachable, lost erasure.SlotSet
 }
 
-// verdict is what a seal does with a stripe. The highest verdict of its blocks applies.
-type verdict int
+// decision is what a seal does with a stripe. The highest decision of its blocks applies.
+type decision int
 
 const (
-	verdictKeep verdict = iota
-	verdictWait
-	verdictDrop
+	decisionKeep decision = iota
+	decisionWait
+	decisionDrop
 )
 
 func (s *blockSurvey) getState(slot int, block uint32) drive.BlockState {
@@ -68,12 +68,12 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 	return evidence
 }
 
-// gatherEvidence is assessBlock for a verdict. If the seal could end at block, failed and former drives count as
+// gatherEvidence is assessBlock for a decision. If the seal could end at block, failed and former drives count as
 // unreachable, so that it waits for those that can make the stripe decodable. After the rollback of a whole site, an
 // acknowledged stripe appears unacknowledged. A former drive copies its blocks to the slot while the extent is open.
 func (s *blockSurvey) gatherEvidence(block uint32, geometries []erasure.Geometry, reader sealReader) blockEvidence {
 	evidence := s.assessBlock(block)
-	if evidence.valid.IsEmpty() || evidence.hasVerdict(geometries, verdictDrop) {
+	if evidence.valid.IsEmpty() || evidence.hasDecision(geometries, decisionDrop) {
 		evidence.unreachable = evidence.unreachable.Union(s.failed).Union(reader.findFormerHolders(block))
 	}
 	return evidence
@@ -83,9 +83,9 @@ func (e blockEvidence) findPossibleHolders() erasure.SlotSet {
 	return e.valid.Union(e.unreachable).Union(e.lost)
 }
 
-// hasVerdict reports whether any of geometries gives the expected verdict.
-func (e blockEvidence) hasVerdict(geometries []erasure.Geometry, expected verdict) bool {
-	return slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return e.decideVerdict(geometry) == expected })
+// hasDecision reports whether any of geometries gives the expected decision.
+func (e blockEvidence) hasDecision(geometries []erasure.Geometry, expected decision) bool {
+	return slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return e.decideStripe(geometry) == expected })
 }
 
 // mayBeDurable reports whether the block can have been acknowledged in one of geometries if no drive was rolled back.
@@ -93,22 +93,22 @@ func (e blockEvidence) mayBeDurable(geometries []erasure.Geometry) bool {
 	return slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return geometry.IsDurable(e.findPossibleHolders()) })
 }
 
-// decideVerdict decides the fate of the stripe that contains the block.
-func (e blockEvidence) decideVerdict(geometry erasure.Geometry) verdict {
+// decideStripe decides the fate of the stripe that contains the block.
+func (e blockEvidence) decideStripe(geometry erasure.Geometry) decision {
 	possible := e.findPossibleHolders()
 	switch {
 	case geometry.IsDecodable(e.valid):
-		return verdictKeep
+		return decisionKeep
 	case !geometry.IsDecodable(possible):
-		return verdictDrop
+		return decisionDrop
 	case geometry.IsDecodable(e.valid.Union(e.unreachable)):
 		// This applies even if no reachable slot has the block: the other site of a two-site stripe may have been restored.
-		return verdictWait
+		return decisionWait
 	case !mayHaveBeenAcknowledged(geometry, possible):
-		return verdictDrop
+		return decisionDrop
 	default:
 		// The stripe is lost, but later stripes may have been acknowledged and must stay.
-		return verdictKeep
+		return decisionKeep
 	}
 }
 
@@ -130,8 +130,8 @@ type partialStripe struct {
 
 // stripeEvidence combines the evidence of the blocks of one stripe.
 type stripeEvidence struct {
-	header   format.UnitHeader // Zero if no drive has one. The verdict is then not verdictKeep.
-	verdict  verdict
+	header   format.UnitHeader // Zero if no drive has one. The decision is then not decisionKeep.
+	decision decision
 	complete erasure.SlotSet
 	awaited  erasure.SlotSet
 	// isPartial is set if the stripe was not acknowledged, even if one drive was rolled back.
@@ -163,12 +163,12 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 			stripe.mayBeDurable, stripe.mayBeLost = false, false
 		}
 		header := stripe.header
-		if stripe.verdict == verdictWait {
+		if stripe.decision == decisionWait {
 			waitErr = cmp.Or(waitErr, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable",
 				extent.ErrSealUndecided, seal.BlockCount, extentID, stripe.complete, stripe.awaited))
 		}
 		switch {
-		case stripe.verdict == verdictDrop, stripe.verdict == verdictWait && !stripe.mayBeDurable:
+		case stripe.decision == decisionDrop, stripe.decision == decisionWait && !stripe.mayBeDurable:
 			if seal.IsProvisional = waitErr != nil; seal.IsProvisional {
 				waitErr = fmt.Errorf("%w: %w", extent.ErrSealProvisional, waitErr)
 			}
@@ -199,10 +199,10 @@ func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry
 		return s.assessStripe(header, geometries, reader)
 	}
 	first := s.gatherEvidence(start, geometries, reader)
-	if first.hasVerdict(geometries, verdictWait) {
-		return stripeEvidence{verdict: verdictWait, awaited: first.unreachable, mayBeDurable: first.mayBeDurable(geometries)}, nil
+	if first.hasDecision(geometries, decisionWait) {
+		return stripeEvidence{decision: decisionWait, awaited: first.unreachable, mayBeDurable: first.mayBeDurable(geometries)}, nil
 	}
-	mayBeLost := first.hasVerdict(geometries, verdictKeep)
+	mayBeLost := first.hasDecision(geometries, decisionKeep)
 	end := 0
 	for _, states := range s.states {
 		end = max(end, int(s.prefix.BlockCount)+len(states))
@@ -217,7 +217,7 @@ func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry
 			return stripeEvidence{}, err
 		}
 	}
-	return stripeEvidence{verdict: verdictDrop, mayBeLost: first.mayBeDurable(geometries) && !s.lost.IsEmpty()}, nil
+	return stripeEvidence{decision: decisionDrop, mayBeLost: first.mayBeDurable(geometries) && !s.lost.IsEmpty()}, nil
 }
 
 // assessStripe returns the evidence of the stripe of header. A single element of geometries is that of the earlier stripes.
@@ -227,9 +227,9 @@ func (s *blockSurvey) assessStripe(header format.UnitHeader, geometries []erasur
 	}
 	geometries = []erasure.Geometry{header.Geometry}
 	stripe := stripeEvidence{header: header, complete: header.Geometry.Slots(), mayBeDurable: true}
-	for block := header.StripeBlock; block < header.StripeBlock+header.BlockCount && stripe.verdict != verdictDrop; block++ {
+	for block := header.StripeBlock; block < header.StripeBlock+header.BlockCount && stripe.decision != decisionDrop; block++ {
 		evidence := s.gatherEvidence(block, geometries, reader)
-		stripe.verdict = max(stripe.verdict, evidence.decideVerdict(header.Geometry))
+		stripe.decision = max(stripe.decision, evidence.decideStripe(header.Geometry))
 		stripe.complete = stripe.complete.Intersect(evidence.valid)
 		stripe.awaited = stripe.awaited.Union(evidence.unreachable)
 		stripe.isPartial = stripe.isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.findPossibleHolders())

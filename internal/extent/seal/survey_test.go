@@ -31,7 +31,7 @@ func TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback(t *testing.T) {
 					unknown := possible.Subtract(valid)
 					for unreachableCount := range unknown.Count() + 1 {
 						unreachable := unknown.Lowest(unreachableCount)
-						if evidence := (blockEvidence{valid, unreachable, unknown.Subtract(unreachable)}); evidence.decideVerdict(geometry) == verdictDrop {
+						if evidence := (blockEvidence{valid, unreachable, unknown.Subtract(unreachable)}); evidence.decideStripe(geometry) == decisionDrop {
 							t.Fatalf("geometry %v: block synced in %v is dropped on evidence %v", geometry, synced, evidence)
 						}
 					}

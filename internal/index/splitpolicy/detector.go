@@ -80,11 +80,11 @@ type Detector struct {
 	pool               sample // Of the latest hot windows that have the same distribution.
 	reference          sample // Of the first window in the pool.
 	poolDuration       time.Duration
-	baseline           sample // Of the first hot window since the last verdict on drift.
+	baseline           sample // Of the first hot window since the last drift result.
 	splitBlockedReason string
 
 	unstableWindowCount int // Consecutive hot windows that did not join the pool.
-	// isLikelyMonotonic anticipates the verdict on drift, so that gateways refuse the excess before a
+	// isLikelyMonotonic anticipates the drift result, so that gateways refuse the excess before a
 	// backlog forms. It does not prevent a split.
 	isLikelyMonotonic bool
 }

@@ -199,7 +199,7 @@ func TestBoundariesAreShortestPrefixesOfSampledKeys(t *testing.T) {
 	}
 }
 
-func TestIncreasingKeysAreReportedBeforeTheVerdictOnDrift(t *testing.T) {
+func TestIncreasingKeysAreReportedBeforeTheDriftResult(t *testing.T) {
 	var detector Detector
 	offerLoad(&detector, func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", elapsed) }, 6000, sustainedDuration+windowDuration)
 	if reason := detector.SplitBlockedReason(); reason != BlockedByMonotonicKeys {

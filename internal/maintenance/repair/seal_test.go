@@ -122,7 +122,7 @@ func TestFinalSealEndsTheDelayAfterFailedRebuilds(t *testing.T) {
 		f.modifyGroup(1, func(group *clusterpb.Group) { group.Generation-- })
 		time.Sleep(5 * time.Minute)
 		if row := f.getRow(stored); !row.HasProvisionalSeal || row.Unrecoverable {
-			f.Fatalf("the row is {%v}, expected a provisional seal without a verdict", row)
+			f.Fatalf("the row is {%v}, expected a provisional seal without a decision", row)
 		}
 		f.sealPrefix(stored, stored.BlockCount)
 		time.Sleep(10 * time.Second)

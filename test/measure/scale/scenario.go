@@ -85,13 +85,13 @@ func (s *scenario) measureOutage(ctx context.Context) error {
 	site := before.Nodes[status.LeaderNodeId].Site
 	isInSite := func(member devcluster.NodeDescription) bool { return member.Site == before.Header.Sites[site].Name }
 	survivors := slices.DeleteFunc(s.Describe().Nodes, isInSite)
-	victims := slices.DeleteFunc(s.Describe().Nodes, func(member devcluster.NodeDescription) bool { return !isInSite(member) })
+	targets := slices.DeleteFunc(s.Describe().Nodes, func(member devcluster.NodeDescription) bool { return !isInSite(member) })
 	for _, phase := range []struct {
 		name              string
 		change            func(name string) error
 		expectedDownCount int
 	}{
-		{"site killed", func(name string) error { return s.SignalNode(name, syscall.SIGKILL) }, len(victims)},
+		{"site killed", func(name string) error { return s.SignalNode(name, syscall.SIGKILL) }, len(targets)},
 		{"site restarted", func(name string) error {
 			time.Sleep(s.restartInterval)
 			return s.StartNode(name)
@@ -102,7 +102,7 @@ func (s *scenario) measureOutage(ctx context.Context) error {
 			load.Go(func() error { return s.runLoad(ctx, phase.name, survivors) })
 			startTime := time.Now()
 			var err error
-			for _, member := range victims {
+			for _, member := range targets {
 				err = errors.Join(err, phase.change(member.Name))
 			}
 			if err == nil && phase.expectedDownCount == 0 {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// salvageMargin precedes the recovery point, because the logs of the stores end at different times.
-	salvageMargin = time.Minute
+	// unindexedSearchMargin precedes the recovery point, because the logs of the stores end at different times.
+	unindexedSearchMargin = time.Minute
 	// sealTimeout bounds the wait for the seals of the extents that were open at the recovery.
 	sealTimeout = time.Minute
 	// concurrentRowReads bounds the object rows that the scan of one extent holds.
@@ -50,7 +50,7 @@ type UnindexedObject struct {
 // bucket and key. Besides the uploads that a recovery has lost, they include those that failed, were overwritten or
 // were deleted. It also returns the number of extents that it could not scan completely.
 func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []*UnindexedObject, skippedExtentCount int, err error) {
-	rows, err := c.listRecentExtents(ctx, point.Add(-salvageMargin))
+	rows, err := c.listRecentExtents(ctx, point.Add(-unindexedSearchMargin))
 	if err != nil {
 		return nil, 0, err
 	}
