@@ -26,7 +26,7 @@ copies that were restored together can have served, so the log can hold two hist
 
 ## Test
 
-`TestAcceptedLossOfControlWritesReissuesNoBucketID`, `TestRecoveryIgnoresTheLogOfAnAbandonedHistory` and the others in `test/correctness/accepted_loss_test.go`; `TestRecoveryOfARangeThatHasJustMoved`.
+`TestAcceptedLossOfControlWritesReissuesNoBucketID`, `TestRecoveryIgnoresTheLogOfAnAbandonedHistory` and the others in `test/correctness/recovery/accepted_loss_test.go`; `TestRecoveryOfARangeThatHasJustMoved`.
 
 ## Cost
 

@@ -39,7 +39,7 @@ What remains:
 ## Test
 
 `TestRecoveryIgnoresTheLogOfAContradictedMinority`, `TestRecoveryBeforeTheCheckpointsOfAForkIgnoresTheDiscardedHistory`, `TestRecoveryOfControlIgnoresADiscardedHistoryWithHigherMapVersions`,
-`TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction`, those of `test/correctness/recovery_fork_test.go`, and `TestJudgeForks`.
+`TestRecoveryIgnoresAMinorityThatWasEmptiedBeforeItsContradiction`, those of `test/correctness/recovery/recovery_fork_test.go`, and `TestJudgeForks`.
 
 ## Cost
 

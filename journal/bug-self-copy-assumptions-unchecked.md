@@ -24,7 +24,7 @@ not conflict with each other.
 
 ## Test
 
-`test/correctness/self_copy_test.go`.
+`test/correctness/versions/self_copy_test.go`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ alone would be one replica's word.
 
 ## Test
 
-`TestUndeleteRestoresDeletionsBeforeTheFirstCheckpoint`, and the other tests in `test/correctness/undelete_log_test.go` and `undelete_gap_test.go`.
+`TestUndeleteRestoresDeletionsBeforeTheFirstCheckpoint`, and the other tests in `test/correctness/undelete/undelete_log_test.go` and `undelete_gap_test.go`.
 
 ## Cost
 

@@ -36,7 +36,7 @@ That first fix left three cases. Each has a test that failed, and the first two 
 
 ## Test
 
-Those in `test/correctness/undelete_overwrite_test.go`, and `TestUndeleteNamesTheKeysThatWereWrittenAfterItsTime`.
+Those in `test/correctness/undelete/undelete_overwrite_test.go`, and `TestUndeleteNamesTheKeysThatWereWrittenAfterItsTime`.
 
 ## Cost
 

@@ -44,7 +44,7 @@ The model missed a tenth defect, which simulation seed 12 showed after many move
 and `recover` refused a log with one history. With such batches, the model fails at its seed 32 with the same message, and passes 3,000 logs after the fix.
 
 The version before that fix passes 120,000 logs without such batches. Of the 75,526 with a restore, 53,549 need a choice, and the others give the served history without one.
-`-chain-seeds` and `-first-chain-seed` select the logs. The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery_fork_test.go` covers the first two.
+`-chain-seeds` and `-first-chain-seed` select the logs. The model has no survivors, incarnations, expired extents or clock steps; `test/correctness/recovery/recovery_fork_test.go` covers the first two.
 
 On 21 real processes, all index stores were restored from copies and served. `recover` listed both histories, and every key had the expected bytes after selecting the first one, and after selecting the last one
 in a cluster that was upgraded from 0.4.0. A fork that 0.4.0 had written was recovered by the legacy rules. The index nodes needed to have no data drives, which otherwise witness the restore.

@@ -30,7 +30,7 @@ Only the last option was built. The others were rejected by argument, so they ha
   Taking the midpoint each time would add the jitter of every heartbeat.
 
 In virtual time, with 20 ms between sites, every node stays within 100 ms of the true time while any one site is 400 days
-ahead or behind, and follows a jump of all clocks within 3 s (`test/correctness/cluster_time_test.go`).
+ahead or behind, and follows a jump of all clocks within 3 s (`test/correctness/clock/cluster_time_test.go`).
 
 ## Signatures
 

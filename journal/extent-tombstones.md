@@ -38,7 +38,7 @@ Such an extent would have counted as unreadable, and kept every earlier row. The
 On nine processes of `tristore dev` with full drives and a stalled log, 20 of 40 objects were deleted, and 20.6 MB were freed. All index directories were then deleted. In one run each,
 release 0.4.0 restored the 20 keys, and answered their GETs with status 500. With 12 tombstones, all 20 gave 404, and the other 20 objects were intact.
 
-The tests are in `test/correctness/tombstone_test.go`.
+The tests are in `test/correctness/recovery/tombstone_test.go`.
 
 ## Drives that leave the group
 

@@ -74,7 +74,7 @@ Now it gets 403, health names the reset, and signatures work within 2 s of the c
 
 ## Tests
 
-`TestUnrecordedStepBackRevivesNoExpiredURL`, `TestLargeStepBackRevivesNoURLThatIsDatedAfterIt`, and those in `test/correctness/time_reset_test.go` and `internal/control/server/leader_time_test.go`.
+`TestUnrecordedStepBackRevivesNoExpiredURL`, `TestLargeStepBackRevivesNoURLThatIsDatedAfterIt`, and those in `test/correctness/clock/time_reset_test.go` and `internal/control/server/leader_time_test.go`.
 Tests that move all clocks ahead and back now run a reset. `TestSmallCorrectionsThatAddUpToAStepOnlySlowTheTime` replaces the test of gradual steps, whose refusals no longer exist.
 
 ## Cost and remainder

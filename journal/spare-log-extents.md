@@ -52,7 +52,7 @@ Nine processes of `tristore dev` lost their control directories, then had one fu
 | | 0.5.0 | 19 of 486 | 1.2 s |
 | Site 1 is killed | 0.5.0 | 19 of 488 | 1.1 s |
 
-The tests are in `test/correctness/log_without_control_test.go`.
+The tests are in `test/correctness/undelete/log_without_control_test.go`.
 
 ## What remains
 

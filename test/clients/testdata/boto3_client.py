@@ -51,7 +51,7 @@ bucket.objects.all().delete()
 bucket.delete()
 
 client.create_bucket(Bucket="boto3-locked", ObjectLockEnabledForBucket=True)
-retain_until = datetime.datetime(2130, 1, 1, tzinfo=datetime.timezone.utc)
+retain_until = datetime.datetime(2130, 1, 1, tzinfo=datetime.UTC)
 locked = {"Bucket": "boto3-locked", "Key": "locked"}
 stored = client.put_object(**locked, Body=b"content", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=retain_until)
 assert client.get_object_retention(**locked)["Retention"] == {"Mode": "COMPLIANCE", "RetainUntilDate": retain_until}

@@ -1,0 +1,118 @@
+package clock
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/test/correctness/fixture"
+)
+
+func TestRestartWithClocksBehindRevivesNoExpiredURL(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := fixture.NewWithRestarts(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-11 * time.Minute)
+		if status := sendPresignedGet(f, 0, signingTime); status != http.StatusForbidden {
+			t.Fatalf("the expired URL got %d, expected 403", status)
+		}
+		restartNodes(-5 * time.Minute)
+		if status := sendPresignedGet(f, 0, signingTime); status == http.StatusOK {
+			t.Errorf("after the restart, the expired URL got %d", status)
+		}
+	})
+}
+
+func TestUnrecordedStepBackRevivesNoExpiredURL(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := fixture.NewWithRestarts(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-10*time.Minute - time.Second)
+		restartNodes(-55 * time.Second)
+		if status := sendPresignedGet(f, 0, signingTime); status != http.StatusForbidden {
+			t.Errorf("after the restart, the expired URL got %d, expected 403", status)
+		}
+	})
+}
+
+func TestLargeStepBackRevivesNoURLThatIsDatedAfterIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stepBack = 4 * time.Hour
+		f, restartNodes := fixture.NewWithRestarts(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-stepBack + 5*time.Minute)
+		if status := sendPresignedGet(f, 0, signingTime); status != http.StatusForbidden {
+			t.Fatalf("the expired URL got %d, expected 403", status)
+		}
+		restartNodes(-stepBack)
+		if status := sendPresignedGet(f, 0, signingTime); status != http.StatusForbidden {
+			t.Errorf("after the restart, the expired URL got %d, expected 403", status)
+		}
+	})
+}
+
+func TestRestartWithClocksBehindRepeatsNoLastModified(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := fixture.NewWithRestarts(t)
+		f.RequireSuccess(http.MethodPut, "other", "raises the time floor")
+		restartNodes(-55 * time.Second)
+		f.RequireSuccess(http.MethodPut, "key", "cached")
+		modified := waitForClosedDate(f, "key")
+		time.Sleep(2 * time.Second)
+		f.RequireSuccess(http.MethodPut, "key", "new")
+		if actual := f.SendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", modified); actual.Status != http.StatusOK {
+			t.Errorf("the date of the replaced object gave %d, expected 200", actual.Status)
+		}
+	})
+}
+
+func TestNewURLWorksAfterCorrectionOfClocksThatWereFarAhead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithClockOffset(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		restartNodes(fixture.LargeClockOffset)
+		restartNodes(0)
+		if status := sendPresignedGet(f, 0, time.Now()); status != http.StatusOK {
+			t.Errorf("the new URL got %d, expected 200", status)
+		}
+	})
+}
+
+func TestURLWorksUntilItsExpiryAfterARestartWithRightClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := newFixtureWithClockOffset(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		restartNodes(0)
+		for _, remaining := range []time.Duration{5 * time.Second, time.Minute} {
+			if status := sendPresignedGet(f, 0, time.Now().Add(remaining-10*time.Minute)); status != http.StatusOK {
+				t.Errorf("a URL that expires in %v got %d, expected 200", remaining, status)
+			}
+		}
+	})
+}
+
+func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stepBack = 55 * time.Second
+		f, restartNodes := newFixtureWithClockOffset(t)
+		f.RequireSuccess(http.MethodPut, "key", "cached")
+		header := waitForClosedDate(f, "key")
+		modified, err := http.ParseTime(header)
+		fixture.RequireNoError(t, err)
+		restartNodes(-stepBack)
+		f.RequireSuccess(http.MethodHead, "key", "")
+		time.Sleep(time.Until(modified.Add(stepBack - 500*time.Millisecond)))
+		f.RequireSuccess(http.MethodPut, "key", "")
+		if actual := f.SendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", header); actual.Status != http.StatusOK {
+			t.Errorf("the date of the replaced object gave %d, expected 200", actual.Status)
+		}
+	})
+}

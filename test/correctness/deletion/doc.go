@@ -1,0 +1,2 @@
+// Package deletion tests the deletion of objects, buckets and extents, also in a full cluster.
+package deletion

@@ -1,0 +1,44 @@
+package encryption
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/test/correctness/fixture"
+)
+
+// The gateway keeps running through the recovery, so it has the only copy of the cluster key, in its memory.
+func TestGatewayEncryptsNothingUnderALostMasterKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.NewWithRoles(t, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.ControlRole, fixture.ControlRole, fixture.ControlRole)
+		voters := f.ListNodes()[9:]
+		f.PutObjects(0, "before", 1)
+		time.Sleep(fixture.MaxLostWrites)
+		f.WipeIndexDisks(voters...)
+		f.WriteMasterKey(nil)
+		f.Start(voters...)
+		f.RootKey = config.GenerateRootKey()
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.ReplacementKey = &clusterpb.AccessKey{Id: f.RootKey.AccessKey, Secret: f.RootKey.SecretKey, Owner: "root", Admin: true}
+		_, err := client.Recover(t.Context())
+		fixture.RequireNoError(t, err)
+		time.Sleep(keyReportDelay)
+		requireActiveMasterKey(f, 0)
+		_, err = f.Node(0).Store.Put(t.Context(), f.ToAddress("key"), toContent([]byte("content")), object.Metadata{}, object.Conditions{})
+		if !errors.Is(err, flow.ErrMasterKeyWrong) {
+			t.Errorf("the PUT returned %v, expected ErrMasterKeyWrong", err)
+		}
+
+		f.WriteMasterKey(f.GetMasterKey()) // A copy is found.
+		waitForNewestWriteKey(f, 0)
+		f.RequireKeys(1, f.PutObjects(0, "after", 1), nil)
+	})
+}

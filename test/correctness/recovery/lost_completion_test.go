@@ -1,0 +1,69 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/correctness/fixture"
+)
+
+func TestRecoveryListsALostCompletion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		store, address := f.Node(0).Store, f.ToAddress("video")
+		uploadID, err := store.CreateUpload(t.Context(), address, object.Upload{})
+		fixture.RequireNoError(t, err)
+		part, err := store.PutPart(t.Context(), address, uploadID, 1, object.Content{Body: fixture.Body{Reader: strings.NewReader("part")}, Size: 4})
+		fixture.RequireNoError(t, err)
+		_, err = store.CreateUpload(t.Context(), f.ToAddress("without parts"), object.Upload{})
+		fixture.RequireNoError(t, err)
+		time.Sleep(fixture.MaxLostWrites)
+		f.WaitForLogWrite()
+		_, err = store.CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: []object.Part{part}})
+		fixture.RequireNoError(t, err)
+		f.LoseAndRecoverMetadata(f.ListNodes()...)
+		_, _, _, err = f.Node(0).Store.GetUpload(t.Context(), address, uploadID, 0, 1)
+		fixture.RequireNoError(t, err)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err = client.Recover(t.Context()) // It gives the client its map.
+		fixture.RequireNoError(t, err)
+		uploads, err := client.ListIncompleteUploads(t.Context())
+		fixture.RequireNoError(t, err)
+		if len(uploads) != 1 || uploads[0].Key != address.Key || uploads[0].UploadID != uploadID || uploads[0].Bytes != 4 {
+			t.Errorf("listed %+v, expected only upload %s of key %s with 4 bytes", uploads, uploadID, address.Key)
+		}
+	})
+}
+
+func TestRecoveryListsALostEmptyObject(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		time.Sleep(fixture.MaxLostWrites)
+		f.WaitForLogWrite()
+		address := f.ToAddress("empty")
+		_, err := f.Node(0).Store.Put(t.Context(), address, object.Content{Body: fixture.Body{Reader: strings.NewReader("")}}, object.Metadata{}, object.Conditions{})
+		fixture.RequireNoError(t, err)
+		report := f.LoseAndRecoverMetadata(f.ListNodes()...)
+		f.RequireKeys(0, nil, []string{address.Key})
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err = client.Recover(t.Context()) // It gives the client its map.
+		fixture.RequireNoError(t, err)
+		unindexed, _, err := client.ListUnindexed(t.Context(), report.IndexPoint)
+		fixture.RequireNoError(t, err)
+		if !slices.ContainsFunc(unindexed, func(listed *recovery.UnindexedObject) bool {
+			return listed.Key == address.Key && listed.Bytes == 0 && len(listed.Records) == 0
+		}) {
+			t.Error("the object is lost and not listed")
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package undelete
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/correctness/fixture"
+)
+
+func TestUndeleteRestoresTheObjectsOfItsTime(t *testing.T) {
+	t.Parallel()
+	for name, isVersioned := range map[string]bool{"unversioned": false, "versioned": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runUndeleteAfterOverwrites(t, isVersioned) })
+		})
+	}
+}
+
+func runUndeleteAfterOverwrites(t *testing.T, isVersioned bool) {
+	f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+	if isVersioned {
+		f.RequireSuccess(http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	}
+	// An empty body stands for a deletion.
+	writeKeys := func(body string, keys ...string) {
+		for _, key := range keys {
+			if body == "" {
+				f.RequireSuccess(http.MethodDelete, key, "")
+			} else {
+				f.RequireSuccess(http.MethodPut, key, body)
+			}
+		}
+	}
+	writeKeys("older", "overwritten")
+	writeKeys("original", "checkpointed", "unchanged", "recreated")
+	time.Sleep(fixture.MaxLostWrites)
+	writeKeys("original", "overwritten")
+	time.Sleep(3 * time.Second)
+	since := time.Now()
+	time.Sleep(2 * time.Second)
+	writeKeys("", "recreated")
+	writeKeys("intermediate", "overwritten")
+	writeKeys("latest", "overwritten", "checkpointed", "recreated", "created")
+	writeKeys("", "overwritten", "checkpointed", "recreated", "created", "unchanged")
+
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	requireUndeleted := func(restoresLatest bool, expected map[string]string) {
+		t.Helper()
+		outcomes := map[string]recovery.UndeletedObject{}
+		request := recovery.UndeleteRequest{
+			Bucket: testcluster.Bucket, Since: since, RestoresLatest: restoresLatest, Overwrites: restoresLatest, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch",
+		}
+		gaps, err := client.Undelete(t.Context(), request, func(outcome recovery.UndeletedObject) { outcomes[outcome.Key] = outcome })
+		if err != nil || len(gaps) > 0 || len(outcomes) != len(expected) {
+			t.Fatalf("undelete gave %+v, the gaps %q and the error %v, expected %d keys", outcomes, gaps, err, len(expected))
+		}
+		for key, body := range expected {
+			actual, outcome := f.RequireSuccess(http.MethodGet, key, "").Body, outcomes[key]
+			if actual != body || outcome.WrittenAt.IsZero() != (body == "original") || outcome.OmittedWriteAt.IsZero() != (body == "latest" || key == "unchanged") {
+				t.Errorf("key %q has the body %q and the outcome %+v, expected %q and the time of any later write", key, actual, outcome, body)
+			}
+		}
+	}
+	requireUndeleted(false, map[string]string{"overwritten": "original", "checkpointed": "original", "recreated": "original", "created": "latest", "unchanged": "original"})
+	requireUndeleted(true, map[string]string{"overwritten": "latest", "checkpointed": "latest", "recreated": "latest", "created": "latest", "unchanged": "original"})
+}
+
+// runAfterUndeleteTime writes "original" to the key "photo", and calls test with a later time.
+func runAfterUndeleteTime(t *testing.T, test func(f *fixture.Fixture, since time.Time)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.RequireSuccess(http.MethodPut, "photo", "original")
+		time.Sleep(fixture.MaxLostWrites)
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		test(f, since)
+	})
+}
+
+func requireBody(f *fixture.Fixture, key, expected string) {
+	f.T.Helper()
+	if actual := f.RequireSuccess(http.MethodGet, key, "").Body; actual != expected {
+		f.T.Errorf("key %q has the body %q, expected %q", key, actual, expected)
+	}
+}
+
+func TestUndeleteRestoresTheObjectOfItsTimeAfterVersioningWasEnabled(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, since time.Time) {
+		f.RequireSuccess(http.MethodPut, "photo", "latest")
+		f.RequireSuccess(http.MethodDelete, "photo", "")
+		f.RequireSuccess(http.MethodPut, "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		outcomes, gaps, err := f.UndeleteSince(since)
+		if err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].OmittedWriteAt.IsZero() {
+			f.T.Errorf("undelete gave %+v, the gaps %q and the error %v, expected one object with an omitted write", outcomes, gaps, err)
+		}
+		f.RequireContents("photo", "original")
+		requireUndeleted(f, recovery.UndeleteRequest{Since: since, RestoresLatest: true, Overwrites: true}, "photo")
+		f.RequireContents("photo", "original latest")
+	})
+}
+
+func TestUndeleteRestoresTheObjectOfItsTimeFromADeletedBucket(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, since time.Time) {
+		for _, body := range []string{"intermediate", "latest"} {
+			f.RequireSuccess(http.MethodPut, "created", body)
+			f.DeleteURLs("photo", "created", "")
+			f.RequireSuccess(http.MethodPut, "", "")
+			f.RequireSuccess(http.MethodPut, "photo", body)
+		}
+		f.DeleteURLs("photo")
+		for _, request := range []recovery.UndeleteRequest{{}, {RestoresLatest: true, Overwrites: true}, {Overwrites: true}} {
+			request.Since = since
+			_, err := undelete(f, request)
+			fixture.RequireNoError(f.T, err)
+			requireBody(f, "created", "latest")
+			if request.RestoresLatest {
+				requireBody(f, "photo", "latest")
+			} else {
+				requireBody(f, "photo", "original")
+			}
+		}
+	})
+}
+
+// A restored version keeps its modification time, which precedes the time to restore.
+func TestUndeleteRestoresTheObjectThatARestoredVersionReplaced(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, firstSince time.Time) {
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.DeleteURLs(f.PutVersions("photo", "restored")...)
+		time.Sleep(2 * time.Second)
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		requireUndeleted(f, recovery.UndeleteRequest{Since: firstSince, Overwrites: true}, "photo")
+		requireBody(f, "photo", "restored")
+		f.DeleteURLs("photo")
+		if outcomes, gaps, err := f.UndeleteSince(since); err != nil || len(gaps) > 0 || len(outcomes) != 1 || outcomes[0].OmittedWriteAt.IsZero() {
+			f.T.Errorf("undelete gave %+v, the gaps %q and the error %v, expected one object with an omitted write", outcomes, gaps, err)
+		}
+		requireBody(f, "photo", "original")
+	})
+}
+
+// The log lacks an overwrite that precedes the time to restore, so its last value before that time is outdated.
+func TestUndeleteAfterAnOverwriteInAnEarlierGap(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, _ time.Time) {
+		f.WaitForLogWrite()
+		f.RequireSuccess(http.MethodPut, "photo", "unlogged")
+		f.RequireSuccess(http.MethodPut, "overwritten", "unlogged")
+		f.PutObjects(0, "later", 3) // A restart applies and logs the last entries again.
+		f.KillWithoutChangeBuffers(node.IndexStoreDirectory, f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.FailReads(cluster.CheckpointExtent) // No checkpoint closes the gap.
+		f.WaitUntilReady()
+		time.Sleep(fixture.MaxLostWrites)
+		since := time.Now().Add(-time.Second)
+		f.RequireSuccess(http.MethodPut, "overwritten", "latest")
+		f.DeleteURLs("photo")
+		f.FailReads()
+		if outcomes, gaps, err := f.UndeleteSince(since); len(gaps) > 0 || err != nil {
+			f.T.Errorf("undelete gave %+v, the gaps %q and the error %v, expected no gap", outcomes, gaps, err)
+		}
+		requireBody(f, "photo", "unlogged")
+		f.DeleteURLs("overwritten")
+		if outcomes, gaps, err := f.UndeleteSince(since); len(gaps) != 1 || err != nil {
+			f.T.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the gap that has the object of its time", outcomes, gaps, err)
+		}
+	})
+}

@@ -1,0 +1,2 @@
+// Package versions tests versioning, copies, lifecycle rules and Object Lock.
+package versions

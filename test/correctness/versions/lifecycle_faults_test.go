@@ -1,0 +1,101 @@
+package versions
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/lifecycle"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/correctness/fixture"
+)
+
+var lifecycleSeedCount = flag.Uint64("lifecycle.seed-count", 1, "number of fault schedules of TestHistoryAndUploadsExpireExactlyThroughFaults")
+
+// injectFaultsWithClockOffsets crashes and isolates random nodes, while the wall clocks of each site have its offset.
+func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOffsets [3]time.Duration) {
+	setOffsets := func() {
+		for site, offset := range siteOffsets {
+			f.SetClockOffset(offset, f.ListSite(site)...)
+		}
+	}
+	setOffsets()
+	for range 2 {
+		time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+		nodeIndexes := [][]int{{random.IntN(len(f.ListNodes()))}, f.ListSite(random.IntN(3)), f.ListNodes()}[random.IntN(3)]
+		duration := time.Duration(random.IntN(7000)) * time.Millisecond
+		if random.IntN(2) == 0 {
+			f.Crash(nodeIndexes...)
+			time.Sleep(duration)
+			f.Start(nodeIndexes...)
+			setOffsets()
+		} else {
+			f.Network.Isolate(f.ListNodeIDs(nodeIndexes...)...)
+			time.Sleep(duration)
+			f.Network.Heal()
+		}
+	}
+	time.Sleep(45 * time.Second) // A scan that a fault interrupted reaches its timeout, and is repeated.
+	f.SetClockOffset(0, f.ListNodes()...)
+	f.ResetTime()
+}
+
+func TestHistoryAndUploadsExpireExactlyThroughFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *lifecycleSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runLifecycleFaults(t, seed) })
+		})
+	}
+}
+
+func runLifecycleFaults(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	f := fixture.New(t, testcluster.Options{Seed: seed + 1, Settings: map[string]string{
+		"collection_interval": "1s", "epoch_interval": "1s", "extent_max_age": "3s", "repack_age": "1s", "quarantine_period": "0s",
+	}})
+	f.SplitAt("due/e", "due/p", "due/u")
+	f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+	histories := []struct{ key, written, expected string }{
+		{"due/deleted", "a b -", ""},
+		{"due/edited", "a - b c", "c"},
+		{"retained", "a b - c d e", "c d e"},
+		{"young", "a - b -", "a - b -"},
+	}
+	for _, history := range histories {
+		f.PutVersions(history.key, history.written)
+	}
+	f.RequireSuccess(http.MethodPost, "due/upload?uploads", "")
+	f.RequireSuccess(http.MethodPost, "young?uploads", "")
+	const noncurrent = "<NoncurrentVersionExpiration><NoncurrentDays>%d</NoncurrentDays>%s</NoncurrentVersionExpiration>"
+	const uploads = "<AbortIncompleteMultipartUpload><DaysAfterInitiation>%d</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
+	const markers = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
+	f.PutRules(
+		"<Prefix>due/</Prefix>", markers+fmt.Sprintf(noncurrent+uploads, 1, "", 1),
+		"<Prefix>retained</Prefix>", fmt.Sprintf(noncurrent, 1, "<NewerNoncurrentVersions>2</NewerNoncurrentVersions>"),
+		"<Prefix>young</Prefix>", markers+fmt.Sprintf(noncurrent+uploads, 3, "", 3),
+	)
+
+	var oneWrongSite [3]time.Duration
+	oneWrongSite[random.IntN(3)] = 400 * lifecycle.Day
+	injectFaultsWithClockOffsets(f, random, oneWrongSite)
+	for _, history := range histories {
+		f.RequireContents(history.key, history.written)
+	}
+	// A delete marker expires on the day after the last version that it hides.
+	for _, offset := range []time.Duration{2 * lifecycle.Day, 3 * lifecycle.Day} {
+		siteOffsets := [3]time.Duration{offset, offset, offset}
+		siteOffsets[random.IntN(3)] = time.Duration(random.IntN(800)-400) * lifecycle.Day
+		injectFaultsWithClockOffsets(f, random, siteOffsets)
+	}
+	for _, history := range histories {
+		f.RequireContents(history.key, history.expected)
+	}
+	f.RequireEntries(`Version:due/edited Version:retained Version:retained Version:retained
+		DeleteMarker:young Version:young DeleteMarker:young Version:young Upload:young`)
+}
