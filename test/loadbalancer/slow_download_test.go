@@ -25,10 +25,11 @@ func readSetting(t *testing.T, path, name string) int {
 	return value
 }
 
-// Linux doubles both settings, and a gateway waits about 45 s for the buffers to drain.
+// Linux doubles the sizes of both buffers, but not the limit of unsent bytes. A gateway waits about 45 s for the buffers to drain.
 func TestHAProxyBuffersDrainBeforeTheGatewayTimesOut(t *testing.T) {
 	const path = "../../deploy/haproxy.cfg"
-	bufferedBytes := 2 * (readSetting(t, path, "tune.sndbuf.client") + readSetting(t, path, "tune.rcvbuf.server"))
+	unsentBytes := max(2*readSetting(t, path, "tune.sndbuf.client"), readSetting(t, path, "tune.notsent-lowat.client"))
+	bufferedBytes := unsentBytes + 2*readSetting(t, path, "tune.rcvbuf.server")
 	if seconds := bufferedBytes / minDownloadRate; seconds > 45 {
 		t.Errorf("a slow client needs %d s for the buffers, expected at most 45", seconds)
 	}
