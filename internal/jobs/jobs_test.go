@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/jobs"
+	"github.com/tristore/tristore/internal/jobs/jobspb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/systembucket"
@@ -199,5 +201,38 @@ func TestRecoveryRestartsJobAndFormerRecordsAreDeleted(t *testing.T) {
 		f.isJobRemoved.Store(true)
 		f.publishMap(1, 0)
 		requireRecordCount(0)
+	})
+}
+
+func TestRecordOfAnUnknownFormatIsNotClaimed(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		ctx := f.t.Context()
+		page, err := f.bucket.List(ctx, "jobs/", "", 1)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		key, record := page.Entries[0].Key, &jobspb.Record{}
+		content, _, err := f.bucket.Get(ctx, key)
+		if err := errors.Join(err, record.UnmarshalVT(content)); err != nil || record.FormatVersion != 1 {
+			f.t.Fatalf("the record is %v with error %v, expected format version 1", record, err)
+		}
+		record.FormatVersion, record.ClaimId = 2, 0
+		content, marshalErr := record.MarshalVT()
+		expectedETag, err := f.bucket.Put(ctx, key, content, object.Conditions{})
+		if err := errors.Join(marshalErr, err); err != nil {
+			f.t.Fatal(err)
+		}
+		f.publishMap(0, 1) // Another gateway is assigned to the first task.
+		time.Sleep(3 * time.Minute)
+		if _, etag, err := f.bucket.Get(ctx, key); etag != expectedETag {
+			f.t.Errorf("the record has ETag %q and error %v, expected the unchanged ETag %q", etag, err, expectedETag)
+		}
+		var reports string
+		for _, runner := range f.runners {
+			reports += runner.Report().String()
+		}
+		if !strings.Contains(reports, "version 2") {
+			f.t.Errorf("the reports are %s, expected an error that names version 2", reports)
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/jobs/jobspb"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // MaxFailures limits the failure list of a task.
@@ -44,6 +45,8 @@ type Task struct {
 	hasRunError bool
 }
 
+const recordFormatVersion = 1
+
 func formatTaskKey(incarnation uint64, jobID string, index int) string {
 	return fmt.Sprint(formatJobPrefix(incarnation, jobID), index)
 }
@@ -58,6 +61,9 @@ func readRecord(ctx context.Context, config *Config, key string) (*jobspb.Record
 	if err == nil {
 		err = record.UnmarshalVT(content)
 	}
+	if err == nil && record.FormatVersion > recordFormatVersion {
+		err = fmt.Errorf("format version %d, expected at most %d: %w", record.FormatVersion, recordFormatVersion, release.ErrUnknownEncoding)
+	}
 	if err != nil {
 		return nil, "", fmt.Errorf("read the record %s: %w", key, err)
 	}
@@ -66,6 +72,7 @@ func readRecord(ctx context.Context, config *Config, key string) (*jobspb.Record
 
 // claim replaces the record that has etag by one of the next attempt.
 func (t *Task) claim(ctx context.Context, record *jobspb.Record, etag string) error {
+	record.FormatVersion = recordFormatVersion
 	record.ClaimId = rand.Uint64()
 	record.Attempt++
 	t.Attempt, t.record, t.etag = record.Attempt, record, etag

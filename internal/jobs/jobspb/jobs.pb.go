@@ -29,6 +29,7 @@ type Record struct {
 	SaveCount     uint64                 `protobuf:"varint,3,opt,name=save_count,json=saveCount,proto3" json:"save_count,omitempty"` // It gives each write another ETag.
 	State         []byte                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`                           // JSON, defined by the job.
 	Progress      *Progress              `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // It also covers the state.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,13 @@ func (x *Record) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Record) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Progress is what a task reports.
@@ -392,14 +400,15 @@ var File_internal_jobs_jobspb_jobs_proto protoreflect.FileDescriptor
 
 const file_internal_jobs_jobspb_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/jobs/jobspb/jobs.proto\x12\rtristore.jobs\"\xa7\x01\n" +
+	"\x1finternal/jobs/jobspb/jobs.proto\x12\rtristore.jobs\"\xce\x01\n" +
 	"\x06Record\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x1d\n" +
 	"\n" +
 	"save_count\x18\x03 \x01(\x04R\tsaveCount\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x123\n" +
-	"\bprogress\x18\x05 \x01(\v2\x17.tristore.jobs.ProgressR\bprogress\"\xa1\x03\n" +
+	"\bprogress\x18\x05 \x01(\v2\x17.tristore.jobs.ProgressR\bprogress\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\xa1\x03\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_finished\x18\x01 \x01(\bR\n" +
 	"isFinished\x12\x14\n" +
