@@ -98,7 +98,7 @@ func (s *Service) expireFiles(ctx context.Context, task *jobs.Task, bucket *clus
 			}
 			err := s.Store.Delete(ctx, object.Address{BucketID: bucket.Id, Key: entry.Key, VersionID: entry.VersionID}, object.Conditions{})
 			switch {
-			case errors.Is(err, object.ErrLocked):
+			case errors.Is(err, object.ErrLocked), errors.Is(err, object.ErrRetentionUndecided):
 				hasFiles = true
 			case err != nil:
 				return false, err

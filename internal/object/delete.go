@@ -30,7 +30,7 @@ func (s *Store) DeleteWithMarker(ctx context.Context, address Address, condition
 			return released, err
 		}
 		var isDeleteMarker bool
-		err = s.mutateLockedVersion(ctx, conditions, func(lockConditions index.Conditions) (err error) {
+		err = s.mutateLockedVersion(ctx, address, conditions, (*Lock).AllowsDeletion, func(lockConditions index.Conditions) (err error) {
 			released, isDeleteMarker, err = s.config.Index.DeleteVersion(ctx, address.toKey(), epoch, address.toSelector(), lockConditions)
 			return err
 		})

@@ -39,7 +39,7 @@ var (
 	ErrBucketVersioned      = index.ErrBucketVersioned
 	ErrLocked               = index.ErrLocked
 	ErrObjectLockDisabled   = index.ErrObjectLockDisabled
-	ErrRetentionUndecided   = errors.New("control has not confirmed the cluster time")
+	ErrRetentionUndecided   = errors.New("the end of the retention is unconfirmed")
 	ErrVersioningChanged    = index.ErrStaleConfiguration
 )
 

@@ -111,8 +111,12 @@ func (r *request) bypassesGovernance(key string) bool {
 	return r.requestsBypass() && r.allows(r.bucket, key, policy.BypassGovernanceRetention)
 }
 
-// explainLockError returns err, unless it is the refusal of a lock after the bypass header was ignored for key.
+// explainLockError returns err, unless it is the delay of a retention, or the refusal of a lock after the bypass header was ignored for key.
 func (r *request) explainLockError(err error, key string) error {
+	if delay := (*object.RetentionDelayError)(nil); errors.As(err, &delay) {
+		return errSlowDown.withMessage("The retain-until date has passed, but after an outage or a step of the clocks the gateway cannot confirm "+
+			"whether the retention has ended. Retry in %d s.", delay.Remaining/time.Second+1)
+	}
 	if errors.Is(err, object.ErrLocked) && r.requestsBypass() && !r.bypassesGovernance(key) {
 		return errBypassDenied
 	}

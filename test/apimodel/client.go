@@ -46,10 +46,7 @@ func (w *Workload) send(method, key string, header http.Header, body []byte) res
 // sendToBucket sends one request, once, to the next endpoint. An empty key addresses the bucket.
 func (w *Workload) sendToBucket(bucketName, method, key string, header http.Header, body []byte) (result response) {
 	result.start = w.clock.Now()
-	defer func() {
-		result.end = w.clock.Now()
-		w.trackOutages(method, result)
-	}()
+	defer func() { result.end = w.clock.Now() }()
 	ctx, cancel := context.WithTimeout(context.Background(), w.config.Timeout)
 	defer cancel()
 	endpoint := w.config.Endpoints[w.requestCount.Add(1)%uint64(len(w.config.Endpoints))]

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,9 +17,6 @@ const (
 	// Retentions are short, so that some end during a run, and DeleteKeys needs no bypass.
 	maxRetention         = 6 * time.Second
 	defaultMaxClockError = 2 * time.Second
-	// minOutage is shorter than the restart of two sites, which also loses the time since control's last record.
-	minOutage          = time.Second
-	timeRecordInterval = 2 * time.Second
 
 	modeHeader        = "X-Amz-Object-Lock-Mode"
 	retainUntilHeader = "X-Amz-Object-Lock-Retain-Until-Date"
@@ -79,40 +75,6 @@ func (w *Workload) AllowClockError(clockError time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.maxClockError = max(w.maxClockError, defaultMaxClockError+clockError)
-}
-
-// outage is an interval in which two sites may have been down, so that it need not count toward a retention.
-type outage struct{ startMs, endMs int64 }
-
-func (w *Workload) trackOutages(method string, result response) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	nowMs := time.Now().UnixMilli()
-	if result.err != nil || result.status >= http.StatusInternalServerError && result.status != http.StatusNotImplemented {
-		w.hasFailedSinceWrite = true
-	} else if result.isSuccess() && method == http.MethodPut {
-		if w.hasFailedSinceWrite && nowMs-w.lastWriteMs >= minOutage.Milliseconds() {
-			w.outages = append(w.outages, outage{w.lastWriteMs, nowMs})
-		}
-		w.lastWriteMs, w.hasFailedSinceWrite = nowMs, false
-	}
-}
-
-// computeRetentionDelayMs returns by how much the outages before nowMs may have extended the retention of current.
-// Only the time between its start and its end counts.
-func (w *Workload) computeRetentionDelayMs(current lock, nowMs int64) (delayMs int64) {
-	earliestStartMs := current.retainUntilMs - (time.Second + maxRetention + w.maxClockError).Milliseconds()
-	outages := w.outages
-	if w.hasFailedSinceWrite {
-		outages = append(slices.Clip(outages), outage{w.lastWriteMs, math.MaxInt64})
-	}
-	for _, o := range outages {
-		latestEndMs := current.retainUntilMs + w.maxClockError.Milliseconds() + delayMs
-		if o.endMs >= earliestStartMs && o.startMs < min(nowMs, latestEndMs+timeRecordInterval.Milliseconds()) {
-			delayMs += min(o.endMs, nowMs) - max(o.startMs, earliestStartMs) + timeRecordInterval.Milliseconds()
-		}
-	}
-	return delayMs
 }
 
 // enableObjectLock gets status 501 until an upgrade from release 0.4.0 is complete.
@@ -193,7 +155,8 @@ func (w *Workload) sendLegalHold(path string, isHeld bool) response {
 }
 
 // changeLock sends a request, and records what its response shows. A refusal needs a lock that applied when the request
-// started, and a success needs one that allowed the request when it ended.
+// started, and a success needs one that allowed the request when it ended. No outage excuses a refusal after the date:
+// a gateway that cannot confirm the end of a retention must answer with status 503.
 func (w *Workload) changeLock(key *keyHistory, description string, change lockChange, send func() response) {
 	startMs := time.Now().UnixMilli()
 	result := send()
@@ -214,7 +177,7 @@ func (w *Workload) changeLock(key *keyHistory, description string, change lockCh
 		}
 		nowMs := endMs + w.maxClockError.Milliseconds()
 		if isRefused {
-			nowMs = startMs - w.maxClockError.Milliseconds() - w.computeRetentionDelayMs(parseLock(state), startMs)
+			nowMs = startMs - w.maxClockError.Milliseconds()
 		} else if result.end == never {
 			nowMs = math.MaxInt64
 		}

@@ -76,11 +76,7 @@ type Workload struct {
 	activeLockedKey *keyHistory
 	// maxClockError bounds the difference between the cluster time and the workload's clock.
 	maxClockError time.Duration
-	// outages are the times in which requests failed and no write succeeded. The next one can begin at lastWriteMs.
-	outages             []outage
-	lastWriteMs         int64
-	hasFailedSinceWrite bool
-	versions            map[string]version // by ETag
+	versions      map[string]version // by ETag
 	// responseCounts counts the responses by kind of request and status.
 	responseCounts map[string]int
 	violations     []error

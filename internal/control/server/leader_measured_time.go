@@ -29,6 +29,8 @@ type measuredClock struct {
 	startedAt time.Time
 	// suspectUntil follows a possible jump of the leader's monotonic clock, until the samples from before it have expired.
 	suspectUntil time.Time
+	// trustedNs is the measured time before that jump.
+	trustedNs int64
 }
 
 func (c measuredClock) isSuspect() bool { return time.Now().Before(c.suspectUntil) }
@@ -60,6 +62,14 @@ func (s *timeSource) readMeasuredNs() int64 {
 		return 0
 	}
 	return s.measured.originNs + s.steps.clock.ReadNs()
+}
+
+// readTrustedMeasuredNs returns a measured time that has passed. Unless the time is suspect, it omits the last pause.
+func (s *timeSource) readTrustedMeasuredNs(pause time.Duration) int64 {
+	if s.measured.isSuspect() {
+		return s.measured.trustedNs
+	}
+	return max(s.readMeasuredNs()-int64(pause), 0)
 }
 
 // resumeMeasuredTime adopts the measured time of the nodes, until all have reported or maxTimeRecordAge has passed.

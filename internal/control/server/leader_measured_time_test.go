@@ -41,3 +41,21 @@ func TestJumpOfTheLeadersMonotonicClockAddsNoMeasuredTime(t *testing.T) {
 		runRounds()
 	})
 }
+
+// A record replaces the previous one. Without a measured time, the next leader would continue from the older clock history.
+func TestRecordKeepsTheMeasuredTimeAfterAPauseOfTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-time.Minute))
+		m.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
+		m.runFor(t, 10*time.Second, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
+			return &controlpb.HeartbeatRequest{WallTimeNs: now.UnixNano(), BootClockNs: new(now.UnixNano())}
+		})
+		expectedMs := m.buildTimeRecord().MeasuredMs
+		for range 2 {
+			time.Sleep(maxMeasuredPause + time.Second)
+			if actualMs := m.buildTimeRecord().MeasuredMs; actualMs != expectedMs {
+				t.Fatalf("the record has the measured time %d ms, expected %d ms", actualMs, expectedMs)
+			}
+		}
+	})
+}

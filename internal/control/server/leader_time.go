@@ -143,11 +143,12 @@ func (s *timeSource) discardTimeAfterPause() {
 		}
 		s.DiscardTime()
 		clear(s.samples)
-		measuredNs := max(s.readMeasuredNs()-int64(pause), 0)
+		measuredNs := s.readTrustedMeasuredNs(pause)
 		s.steps = newStepDetector()
 		s.startMeasuredClock(measuredNs)
 		s.recordedAt, s.resumesAt, s.firstVoteAt = now, now.Add(queuedHeartbeatTimeout), time.Time{}
 	} else if pause > maxMeasuredPause && s.measured.originNs != 0 {
+		s.measured.trustedNs = s.readTrustedMeasuredNs(pause)
 		s.measured.suspectUntil = now.Add(clockSampleLifetime + membershipInterval)
 	}
 	s.activeAt = now

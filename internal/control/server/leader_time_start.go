@@ -45,11 +45,9 @@ func (s *timeSource) buildTimeRecord() *controlpb.TimeRecord {
 	defer s.mutex.Unlock()
 	s.discardTimeAfterPause()
 	nowNs, timeEpoch := s.ReadWithEpoch()
-	record := &controlpb.TimeRecord{TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch}
-	if !s.measured.isSuspect() {
-		record.MeasuredMs = time.Duration(s.readMeasuredNs()).Milliseconds()
+	return &controlpb.TimeRecord{
+		TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch, MeasuredMs: time.Duration(s.readTrustedMeasuredNs(0)).Milliseconds(),
 	}
-	return record
 }
 
 // loadTimeSource sets l.timeSource. The local map must include the commands of earlier terms.

@@ -98,9 +98,9 @@ func TestNoStepOfTheClusterTimeEndsARetention(t *testing.T) {
 		enableObjectLock(f, 1)
 		versionPaths := []string{putVersion(f, "default"), putVersion(f, "explicit"), putVersion(f, "extended")}
 		f.RequireSuccess(http.MethodPut, "explicit?retention", formatRetention(time.Now().Add(48*time.Hour)))
-		requireLocks := func() {
+		requireLocks := func(expected error) {
 			for _, versionPath := range versionPaths {
-				requireDeletionResult(f, f.Node(0).Store, versionPath, object.ErrLocked)
+				requireDeletionResult(f, f.Node(0).Store, versionPath, expected)
 			}
 		}
 		restartNodes(fixture.LargeClockOffset)
@@ -111,11 +111,11 @@ func TestNoStepOfTheClusterTimeEndsARetention(t *testing.T) {
 		fixture.RequireNoError(t, gateway.Store.SetRetention(t.Context(), f.ToAddress("extended"), laterDate, object.Conditions{}))
 		f.PutObjects(0, "after the step", 1)
 		time.Sleep(time.Minute)
-		requireLocks()
+		requireLocks(object.ErrRetentionUndecided)
 
 		restartNodes(0)
 		f.ResetTime()
-		requireLocks()
+		requireLocks(object.ErrLocked)
 	})
 }
 
@@ -131,11 +131,53 @@ func requireRetentionEnd(f *fixture.Fixture, versionPath string, until time.Time
 	if time.Until(until) < time.Second {
 		f.T.Fatalf("the retention ends in %v, expected at least 1s", time.Until(until))
 	}
-	requireDeletionResult(f, f.Node(0).Store, versionPath, object.ErrLocked)
+	requireRefusal := func() {
+		expected := object.ErrLocked
+		if !f.Node(0).Control.Now().Before(until) {
+			expected = object.ErrRetentionUndecided
+		}
+		requireDeletionResult(f, f.Node(0).Store, versionPath, expected)
+	}
+	requireRefusal()
 	time.Sleep(time.Until(until) - 300*time.Millisecond)
-	requireDeletionResult(f, f.Node(0).Store, versionPath, object.ErrLocked)
+	requireRefusal()
 	time.Sleep(time.Until(until) + maxDelay)
 	requireDeletionResult(f, f.Node(0).Store, versionPath, nil)
+}
+
+// No node can tell the outage from a step of the clocks, so the refusal after the date is not definite.
+func TestRetentionThatAnOutageExtendsIsRefusedWithItsRemainder(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 30 * time.Second
+		f, _ := fixture.NewWithRestarts(t)
+		enableObjectLock(f, 1)
+		until := time.Now().Add(outageDuration)
+		versionPath := putRetainedVersion(f, until)
+		heldPath := putVersion(f, "held", legalHoldHeader, "ON", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until.UTC().Format(time.RFC3339))
+		crashTime := time.Now()
+		f.Crash(f.ListNodes()...)
+		time.Sleep(outageDuration)
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		latestEnd := until.Add(time.Since(crashTime) + 3*time.Second)
+
+		requireLocked(f, heldPath)
+		otherMode := strings.ReplaceAll(formatRetention(time.Now().Add(time.Hour)), "COMPLIANCE", "GOVERNANCE")
+		var retrySeconds int
+		for _, request := range [][3]string{{http.MethodPut, versionPath + "&retention", otherMode}, {http.MethodDelete, versionPath, ""}} {
+			actual := f.SendRequest(0, request[0], request[1], request[2])
+			_, advice, _ := strings.Cut(actual.Body, "Retry in ")
+			if _, err := fmt.Sscanf(advice, "%d s", &retrySeconds); err != nil || actual.Status != http.StatusServiceUnavailable {
+				t.Fatalf("%s %s returned %+v, expected status 503 with the remaining time", request[0], request[1], actual)
+			}
+		}
+		time.Sleep(time.Duration(retrySeconds) * time.Second)
+		if time.Now().After(latestEnd.Add(time.Second)) {
+			t.Errorf("the advised retry is at %v, expected at most 1s after %v", time.Now(), latestEnd)
+		}
+		f.RequireSuccess(http.MethodDelete, versionPath, "")
+	})
 }
 
 func TestShortStepOfTheClusterTimeEndsNoRetention(t *testing.T) {
@@ -228,7 +270,7 @@ func TestDefaultRetentionLastsItsPeriodAfterAStepBack(t *testing.T) {
 		fixture.RequireNoError(t, err)
 		restartNodes(0)
 		f.RequireClusterTime(0, 3*time.Second)
-		requireDeletionResult(f, f.Node(0).Store, key+"?versionId="+version.VersionID, object.ErrLocked)
+		requireDeletionResult(f, f.Node(0).Store, key+"?versionId="+version.VersionID, object.ErrRetentionUndecided)
 	})
 }
 
