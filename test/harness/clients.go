@@ -109,6 +109,9 @@ func (c *Cluster) CheckReadBack(ctx context.Context, nodes []devcluster.NodeDesc
 	return nil
 }
 
+// SaveHistory writes the operations of RunLoad to the file at path.
+func (c *Cluster) SaveHistory(path string) error { return os.WriteFile(path, c.history.Bytes(), 0o600) }
+
 // NewS3Client returns a client of the gateways among nodes. Its requests are not in the history.
 func (c *Cluster) NewS3Client(nodes []devcluster.NodeDescription) (*s3client.Client, error) {
 	target := c.buildTarget(nodes)

@@ -2,7 +2,6 @@ package harness
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log"
 	"maps"
@@ -25,11 +24,18 @@ func (c *Cluster) DeleteDrives(driveCount int, excludedSite uint32, seed uint64)
 	isDeleted := map[uint64]bool{}
 	for _, target := range drives[:driveCount] {
 		isDeleted[target.Id] = true
-		// The rename is atomic, so the node cannot create files during the deletion.
-		if err := errors.Join(os.Rename(target.Path, target.Path+".deleted"), os.RemoveAll(target.Path+".deleted")); err != nil {
+		if err := DeleteDriveDirectory(target.Path); err != nil {
 			return nil, err
 		}
 	}
 	log.Printf("deleted %d drives", driveCount)
 	return isDeleted, nil
+}
+
+// DeleteDriveDirectory renames path first, so that a running node cannot create files during the deletion.
+func DeleteDriveDirectory(path string) error {
+	if err := os.Rename(path, path+".deleted"); err != nil {
+		return err
+	}
+	return os.RemoveAll(path + ".deleted")
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
+	"os"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
@@ -19,7 +19,12 @@ const (
 
 func (s *scenario) endOutage(ctx context.Context) (err error) {
 	if s.ending == endingReplace {
-		err = s.startNewNodes(s.replacementNodes)
+		for _, member := range s.ListSiteNodes(absentSite) {
+			for _, directory := range append(member.Drives, member.IndexDirectory) {
+				err = errors.Join(err, os.RemoveAll(directory))
+			}
+		}
+		err = errors.Join(err, s.startNewNodes(s.replacementNodes))
 	} else {
 		for _, member := range s.ListSiteNodes(absentSite) {
 			err = errors.Join(err, s.StartNode(member.Name))
@@ -36,11 +41,11 @@ func (s *scenario) endOutage(ctx context.Context) (err error) {
 			}
 		}
 		_, err := s.waitForStatus(ctx, func(status adminapi.Status) bool { return status.Converged })
-		if err != nil {
-			log.Print(err)
-		}
 		duration := time.Since(startTime)
-		s.reportTarget(err == nil && duration <= convergenceTarget, "convergence took %.0f s (target %.0f s)", duration.Seconds(), convergenceTarget.Seconds())
+		if err != nil {
+			return fmt.Errorf("no convergence after %.0f s (target %.0f s): %w", duration.Seconds(), convergenceTarget.Seconds(), err)
+		}
+		s.reportTarget(duration <= convergenceTarget, "convergence took %.0f s (target %.0f s)", duration.Seconds(), convergenceTarget.Seconds())
 		return nil
 	})
 }
@@ -48,7 +53,7 @@ func (s *scenario) endOutage(ctx context.Context) (err error) {
 // rebuildSite declares the old nodes lost once the new ones are ready, and measures the repair.
 func (s *scenario) rebuildSite(ctx context.Context) error {
 	for _, member := range s.replacementNodes {
-		if _, err := waitUntil(ctx, func() error { return s.CheckReady(ctx, member.Name) }); err != nil {
+		if _, err := s.waitUntil(ctx, func() error { return s.CheckReady(ctx, member.Name) }); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,7 @@ func (s *scenario) checkErasure(ctx context.Context) error {
 		if !isAnyFilePresent(paths) {
 			return fmt.Errorf("none of the shard files %v exists", paths)
 		}
-		_, err := waitUntil(ctx, func() error {
+		_, err := s.waitUntil(ctx, func() error {
 			if isAnyFilePresent(paths) {
 				return errors.New("a shard file remains")
 			}
@@ -79,7 +79,7 @@ func (s *scenario) checkErasure(ctx context.Context) error {
 		})
 		duration := time.Since(deletionTime)
 		s.reportTarget(err == nil && duration <= erasurePeriod, "deleted objects of the outage stayed in the live sites for %.0f s (target %.0f s)", duration.Seconds(), erasurePeriod.Seconds())
-		_, err = waitUntil(ctx, func() error {
+		_, err = s.waitUntil(ctx, func() error {
 			erasure, err := adminapi.GetErasure.Call(ctx, s.admin, adminapi.Empty{})
 			if !strings.Contains(fmt.Sprint(erasure.Remaining), "once site "+absentSite) {
 				return errors.Join(err, errors.New("no extent waits for the site"))

@@ -105,7 +105,7 @@ func (s *scenario) addMachines(ctx context.Context) error {
 	}
 	return s.runDays(ctx, gateways, s.putRate, func() error {
 		var fill float64
-		duration, err := waitUntil(ctx, func() (err error) {
+		duration, err := s.waitUntil(ctx, func() (err error) {
 			if fill, err = s.measureAddedFill(ctx); err == nil && fill < minAddedFill {
 				return errors.New("the added drives are too empty")
 			}
@@ -164,8 +164,8 @@ func (s *scenario) patchMachines(ctx context.Context) error {
 
 func (s *scenario) patchMachine(ctx context.Context, name string) (wait time.Duration, voterCount int, err error) {
 	setMaintenance := func(duration time.Duration) (time.Duration, error) {
-		return waitUntil(ctx, func() error {
-			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		return s.waitUntil(ctx, func() error {
+			ctx, cancel := context.WithTimeout(ctx, s.stepTimeout)
 			defer cancel()
 			_, err := s.admin.StartMaintenance(ctx, adminapi.MaintenanceRequest{Targets: []string{name}, Seconds: duration.Seconds()}, func(string) {})
 			return err
@@ -181,7 +181,7 @@ func (s *scenario) patchMachine(ctx context.Context, name string) (wait time.Dur
 	if err := errors.Join(err, s.StartNode(name)); err != nil {
 		return 0, 0, err
 	}
-	if _, err := waitUntil(ctx, func() error { return s.CheckReady(ctx, name) }); err != nil {
+	if _, err := s.waitUntil(ctx, func() error { return s.CheckReady(ctx, name) }); err != nil {
 		return 0, 0, err
 	}
 	_, err = setMaintenance(0)

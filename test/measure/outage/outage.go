@@ -4,11 +4,12 @@
 // objects. The site then returns or is replaced. At last it destroys another site and a drive, and reads every key.
 // It prints each target with PASS or FAIL, and exits with status 1 if one fails. The defaults need 32 cores.
 //
-//	go run ./test/measure outage -executable /tmp/tristore -data-dir /dev/shm/outage -ending replace
+//	go run ./test/measure outage -executable /tmp/tristore -data-dir /dev/shm/outage -output-dir /tmp/outage -ending replace
 package outage
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -32,8 +33,8 @@ const (
 
 type options struct {
 	devcluster.Options
-	ending                                         string
-	dayLength                                      time.Duration
+	ending, outputDirectory                        string
+	dayLength, stepTimeout                         time.Duration
 	dayCount, failedDriveCount, addedNodesPerSite  int
 	repackGroupWidth, rangeWriteLimit              int
 	putRate, peakRate, sizeScale, minRebuildMBPerS float64
@@ -46,6 +47,8 @@ func Main() {
 	harness.AddFlags(&o.Options, 14, 9)
 	*o.NodeBandwidth = 125e6
 	flag.StringVar(&o.ending, "ending", endingReturn, "what happens to the site: return or replace")
+	flag.StringVar(&o.outputDirectory, "output-dir", "", "directory to create for the nodes' logs and the clients' history")
+	flag.DurationVar(&o.stepTimeout, "step-timeout", 10*time.Minute, "time after which a wait fails and the next step starts")
 	flag.DurationVar(&o.dayLength, "day", 30*time.Second, "length of a day, in whole seconds")
 	flag.IntVar(&o.dayCount, "days", 30, "days of the outage; it lasts longer if the operator's work does")
 	flag.TextVar(&o.preloadSize, "preload", config.Size(10e9), "object bytes to write before the outage")
@@ -94,6 +97,6 @@ func run(ctx context.Context, o options) error {
 	o.BasePort = 0
 	return harness.RunCluster(ctx, o.Options, func(c *harness.Cluster) error {
 		s.Cluster = c
-		return s.run(ctx)
+		return errors.Join(s.run(ctx), s.saveOutput())
 	})
 }

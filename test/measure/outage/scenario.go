@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,9 +24,9 @@ import (
 )
 
 const (
-	// stepTimeout ends a wait that has long missed its target.
-	stepTimeout  = 10 * time.Minute
-	pollInterval = time.Second
+	preloadTimeout   = 10 * time.Minute
+	progressInterval = 15 * time.Second
+	pollInterval     = time.Second
 	// contendedShare of the requests overwrite, read and delete the same keys.
 	contendedShare = 0.05
 )
@@ -36,70 +40,136 @@ type scenario struct {
 	file                         *config.Cluster
 	addedNodes, replacementNodes []config.Node
 
-	admin         *adminapi.Client
-	elapsedDays   int
-	timeline      []result.Interval // From the start of the outage.
-	missedTargets []error
+	admin       *adminapi.Client
+	elapsedDays int
+	timeline    []result.Interval // From the start of the outage.
+	verdicts    []string
+	missedCount int
 }
 
+// run continues after a step that failed, so that the history is always checked.
 func (s *scenario) run(ctx context.Context) error {
 	s.admin = s.NewAdminClient()
-	for _, step := range []func(context.Context) error{
-		s.preload, s.stopSite, s.runPeakDay, s.checkErasure, s.destroyHardware, s.addMachines, s.patchMachines, s.runRemainingDays, s.checkOutageHistory, s.endOutage, s.checkLatency,
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"preload", s.preload},
+		{"stop the site", s.stopSite},
+		{"peak day", s.runPeakDay},
+		{"erasure", s.checkErasure},
+		{"destroy drives and a voter", s.destroyHardware},
+		{"add machines", s.addMachines},
+		{"patch machines", s.patchMachines},
+		{"remaining days", s.runRemainingDays},
+		{"read back in the outage", s.checkOutageHistory},
+		{"end the outage", s.endOutage},
+		{"latency", s.checkLatency},
+		{"read back after the outage", s.checkFinalHistory},
+		{"read back without another site", s.checkSecondSiteLoss},
 	} {
-		if err := step(ctx); err != nil {
-			return errors.Join(append(s.missedTargets, err)...)
+		log.Printf("step: %s", step.name)
+		if err := step.run(ctx); err != nil {
+			s.reportTarget(false, "step %q: %v", step.name, err)
+		}
+		if ctx.Err() != nil {
+			break
 		}
 	}
-	s.reportTarget(s.readBack(ctx, "site1", "site2"), "the history is correct, and every key is readable")
-	if err := s.SignalNodes(s.ListSiteNodes("site1"), syscall.SIGKILL); err != nil {
+	log.Printf("results on %d cores:\n%s", runtime.NumCPU(), strings.Join(s.verdicts, "\n"))
+	if s.missedCount > 0 {
+		return fmt.Errorf("%d of %d targets were missed", s.missedCount, len(s.verdicts))
+	}
+	return ctx.Err()
+}
+
+func (s *scenario) checkFinalHistory(ctx context.Context) error {
+	s.reportReadBack(ctx, "after the outage", "site1", "site2")
+	return nil
+}
+
+// checkSecondSiteLoss stops site1, and deletes the fullest drive of site2.
+func (s *scenario) checkSecondSiteLoss(ctx context.Context) error {
+	list, err := adminapi.ListNodes.Call(ctx, s.admin, adminapi.Empty{})
+	if err != nil {
 		return err
 	}
-	if _, err := s.DeleteDrives(1, 0, 2); err != nil {
+	var fullest adminapi.Drive
+	for _, member := range list.Nodes {
+		for _, drive := range member.Drives {
+			if member.Site == "site2" && drive.Online && drive.ShardBytes > fullest.ShardBytes {
+				fullest = drive
+			}
+		}
+	}
+	if err := errors.Join(s.SignalNodes(s.ListSiteNodes("site1"), syscall.SIGKILL), harness.DeleteDriveDirectory(fullest.Path)); err != nil {
 		return err
 	}
 	timing.Sleep(ctx, 10*time.Second)
-	s.reportTarget(s.readBack(ctx, "site2"), "the same holds without another site and a drive")
-	return errors.Join(s.missedTargets...)
+	s.reportReadBack(ctx, "without another site and a drive", "site2")
+	return nil
 }
 
-func (s *scenario) readBack(ctx context.Context, sites ...string) bool {
+func (s *scenario) reportReadBack(ctx context.Context, period string, sites ...string) {
+	outcome := "no violation"
 	err := s.CheckReadBack(ctx, s.ListSiteNodes(sites...))
 	if err != nil {
-		log.Print(err)
+		outcome = err.Error()
 	}
-	return err == nil
+	s.reportTarget(err == nil, "history check and read-back of every key %s: %s (target no violation)", period, outcome)
 }
 
 func (s *scenario) reportTarget(isMet bool, format string, arguments ...any) {
-	if isMet {
-		log.Printf("PASS: "+format, arguments...)
-		return
+	prefix := "PASS: "
+	if !isMet {
+		prefix = "FAIL: "
+		s.missedCount++
 	}
-	err := fmt.Errorf("FAIL: "+format, arguments...)
-	log.Print(err)
-	s.missedTargets = append(s.missedTargets, err)
+	verdict := prefix + fmt.Sprintf(format, arguments...)
+	log.Print(verdict)
+	s.verdicts = append(s.verdicts, verdict)
+}
+
+// saveOutput copies the nodes' logs and the clients' history to outputDirectory, if that is set.
+func (s *scenario) saveOutput() error {
+	if s.outputDirectory == "" {
+		return nil
+	}
+	return errors.Join(os.CopyFS(s.outputDirectory, os.DirFS(filepath.Dir(s.LogPath("")))), s.SaveHistory(filepath.Join(s.outputDirectory, "history")))
 }
 
 func (s *scenario) listLiveNodes() nodeList { return s.ListSiteNodes("site1", "site2") }
 
 // waitUntil returns the time until check succeeded, or its last error after stepTimeout.
-func waitUntil(ctx context.Context, check func() error) (time.Duration, error) {
-	for startTime := time.Now(); ; {
-		if err := check(); err == nil || time.Since(startTime) > stepTimeout || !timing.Sleep(ctx, pollInterval) {
+func (s *scenario) waitUntil(ctx context.Context, check func() error) (time.Duration, error) {
+	for startTime, logTime := time.Now(), time.Now(); ; {
+		err := check()
+		if err == nil || time.Since(startTime) > s.stepTimeout || !timing.Sleep(ctx, pollInterval) {
 			return time.Since(startTime), err
+		}
+		if time.Since(logTime) >= progressInterval {
+			logTime = time.Now()
+			log.Printf("waiting for %.0f s: %v", time.Since(startTime).Seconds(), err)
 		}
 	}
 }
 
 func (s *scenario) waitForStatus(ctx context.Context, isExpected func(adminapi.Status) bool) (time.Duration, error) {
-	return waitUntil(ctx, func() error {
+	return s.waitUntil(ctx, func() error {
 		status, err := adminapi.GetStatus.Call(ctx, s.admin, adminapi.Empty{})
 		if err == nil && !isExpected(status) {
-			return fmt.Errorf("unexpected status, with %d two-site extents, %d moves and the findings %+v", status.Redundancy.TwoSiteExtents, status.Moves.GroupCount, status.Findings)
+			return fmt.Errorf("status has %d two-site extents, %d moves, %d MB to repair and the findings %v",
+				status.Redundancy.TwoSiteExtents, status.Moves.GroupCount, status.Repair.BacklogBytes/1e6, listFindingIDs(status))
 		}
 		return err
 	})
+}
+
+func listFindingIDs(status adminapi.Status) (ids []string) {
+	for _, finding := range status.Findings {
+		ids = append(ids, finding.ID)
+	}
+	return ids
 }
 
 func hasFinding(status adminapi.Status, ids ...string) bool {
@@ -130,10 +200,12 @@ func (s *scenario) runDays(ctx context.Context, gateways nodeList, rate float64,
 }
 
 func (s *scenario) preload(ctx context.Context) error {
-	load := harness.Load{Nodes: s.Describe().Nodes, Workload: "put", SizeScale: 1, Step: bench.Step{Concurrency: 32, Duration: stepTimeout}, MaxBytes: int64(s.preloadSize)}
-	if _, err := s.RunLoad(ctx, load); err != nil {
+	load := harness.Load{Nodes: s.Describe().Nodes, Workload: "put", SizeScale: 1, Step: bench.Step{Concurrency: 32, Duration: preloadTimeout}, MaxBytes: int64(s.preloadSize)}
+	measured, err := s.RunLoad(ctx, load)
+	if err != nil {
 		return err
 	}
+	log.Printf("preloaded %.0f objects in %d s", harness.CountPuts(measured), len(measured.Timeline))
 	if err := s.putMarkers("before/"); err != nil {
 		return err
 	}
@@ -159,7 +231,7 @@ func (s *scenario) runRemainingDays(ctx context.Context) error {
 }
 
 func (s *scenario) checkOutageHistory(ctx context.Context) error {
-	s.reportTarget(s.readBack(ctx, "site1", "site2"), "the history of the outage is correct, and every key is readable without the site")
+	s.reportReadBack(ctx, "in the outage", "site1", "site2")
 	return nil
 }
 
