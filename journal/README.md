@@ -109,6 +109,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Behind HAProxy, a steady slow download was cut](bug-haproxy-cuts-slow-download.md)
 - [Behind HAProxy, a refused PUT failed the next one](bug-haproxy-early-response.md)
 - [Health briefly lost three voters behind a failed link](bug-health-dropped-voters-that-probe.md)
+- [Health was critical after a site had returned](bug-health-was-critical-after-a-site-returned.md)
 - [A resumed audit hid dangling entries](bug-resumed-audit-hid-dangling-entries.md)
 - [Undelete took a restored version for the object of its time](bug-undelete-took-a-restored-version-for-the-original.md)
 - [Health hid a stalled change log while control was unavailable](bug-health-hid-stalled-log-without-control.md)

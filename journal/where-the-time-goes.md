@@ -208,4 +208,4 @@ All 78 clients are included, and none of their histories had a violation.
 - **What stands in the way.** No stage dominates any more: a PUT waits 21 ms for its stripe, 16 to send it, 34 for the slowest needed drive, and 43 for the commit, against 21 each for the last two. The excess of the round trips is present at 10,000 PUT/s,
   where the machines are mostly idle but the hosts withhold as much, so it is probably the wait for a processor on each of five hops. A GET's read of the index alone takes 46 ms on average. Fewer hops, or hosts that withhold less, would show which.
 - **In the outage, repair read 15 bytes per byte,** and the scrubber read 957 MB/s beside its 4,700.
-- **Health was critical 15 s after the site returned:** two cells had five voters that were up to date. In one of them, two returned voters and two on starved machines of another site were behind. The run ended before it cleared.
+- **Health was critical 15 s after the site returned:** two cells had five voters that were up to date. In one of them, two returned voters and two on starved machines of another site were behind. The run ended before it cleared. [A false alarm](bug-health-was-critical-after-a-site-returned.md) has the same symptom.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
@@ -17,7 +18,7 @@ import (
 // The reports of one round are not simultaneous, so a group that splits or changes its leader can be
 // missing from them. Later rounds therefore list single groups. A group is final once it serves and all
 // of its reachable voters count; each round asks only for the keys outside the final groups, and its
-// result replaces that of the previous round for those keys.
+// result replaces that of the previous round for those keys, except as in retainEarlierReports.
 //
 // The zero value has no evidence: no key is served.
 type Survey struct {
@@ -68,6 +69,7 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 		return
 	}
 	unready := s.findUnreadyReplicas()
+	earlierSets := s.pendingSets
 	s.pendingSets = nil
 	for _, store := range s.stores {
 		for _, reported := range store.Report.ReplicaSets {
@@ -80,9 +82,39 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 			}
 		}
 	}
+	s.retainEarlierReports(earlierSets)
 	gaps := findUncoveredSpans(s.finalSets)
 	s.isSettled = len(gaps) == 0
 	s.pendingSets = slices.DeleteFunc(s.pendingSets, func(set replicaSet) bool { return !set.overlapsAny(gaps) })
+}
+
+// retainEarlierReports keeps a group's report with a quorum from earlierSets, if this round has no leader of that
+// group, or one that counts fewer of the same members. No group is final while a returned voter catches up, so a
+// leadership transfer in the last round would otherwise appear as a lost quorum. Like a final set, a retained report
+// describes one instant of the survey. See journal/bug-health-was-critical-after-a-site-returned.md.
+func (s *Survey) retainEarlierReports(earlierSets []replicaSet) {
+	retained := map[uint64]replicaSet{}
+	for _, set := range earlierSets {
+		if set.isServing && set.countVoters(set.isCounted) >= quorumSize {
+			for _, span := range set.spans {
+				retained[span.GroupId] = set.withSpans([]*Span{span})
+			}
+		}
+	}
+	for index, set := range s.pendingSets {
+		if !set.isServing {
+			continue
+		}
+		s.pendingSets[index] = set.withSpans(slices.DeleteFunc(set.spans, func(span *Span) bool {
+			earlier, exists := retained[span.GroupId]
+			if exists && earlier.hasSameMembers(set) && earlier.countVoters(earlier.isCounted) > set.countVoters(set.isCounted) {
+				return true
+			}
+			delete(retained, span.GroupId)
+			return false
+		}))
+	}
+	s.pendingSets = slices.AppendSeq(s.pendingSets, maps.Values(retained))
 }
 
 // addTotals settles the survey with the first round, or discards that round.
@@ -150,9 +182,7 @@ func (s *Survey) divideByReadiness(reported *replicationpb.ReplicaSetReport, unr
 				set.countedMembers &^= 1 << index
 			}
 		}
-		set.spans = append(sets[set.countedMembers].spans, span)
-		set.groupCount = len(set.spans)
-		sets[set.countedMembers] = set
+		sets[set.countedMembers] = set.withSpans(append(sets[set.countedMembers].spans, span))
 	}
 	return sets
 }
@@ -225,6 +255,15 @@ func findUncoveredSpans(sets []replicaSet) []*Span {
 }
 
 func (r replicaSet) isCounted(memberIndex int) bool { return r.countedMembers>>memberIndex&1 != 0 }
+
+func (r replicaSet) withSpans(spans []*Span) replicaSet {
+	r.spans, r.groupCount = spans, len(spans)
+	return r
+}
+
+func (r replicaSet) hasSameMembers(other replicaSet) bool {
+	return slices.EqualFunc(r.members, other.members, func(a, b *replicationpb.MemberReport) bool { return a.StoreId == b.StoreId && a.Role == b.Role })
+}
 
 func (r replicaSet) hasMember(nodeID uint32) bool {
 	return slices.ContainsFunc(r.members, func(member *replicationpb.MemberReport) bool { return member.NodeId == nodeID })

@@ -72,3 +72,41 @@ func TestUnservedSpansAreExactlyTheUncoveredKeys(t *testing.T) {
 		}
 	}
 }
+
+// The voters of a site that has returned respond, but are behind, so no group becomes final. A new leader counts
+// nobody until its first tick, and a range has no leader during a transfer.
+func TestLeadershipTransferDuringCatchUpKeepsTheVoterCount(t *testing.T) {
+	const roundCount = 5
+	newMembersWithCurrent := func(currentCount int) []*replicationpb.MemberReport {
+		members := newMembers()
+		for _, member := range members[currentCount:] {
+			member.IsCaughtUp = false
+		}
+		return members
+	}
+	withLearner := append(newMembersWithCurrent(5), &replicationpb.MemberReport{NodeId: 10, StoreId: 10, Role: replicationpb.Role_ROLE_LEARNER})
+	for name, test := range map[string]struct {
+		earlierMembers, lastMembers []*replicationpb.MemberReport
+		lastRangeCount              int
+		expectedVoterCount          int
+	}{
+		"new leader":               {newMembersWithCurrent(6), newMembersWithCurrent(1), 3, 6},
+		"no leader":                {newMembersWithCurrent(6), newMembersWithCurrent(6), 2, 6},
+		"voter that has caught up": {newMembersWithCurrent(6), newMembersWithCurrent(7), 3, 7},
+		"five voters throughout":   {newMembersWithCurrent(5), newMembersWithCurrent(5), 3, 5},
+		"changed members":          {newMembersWithCurrent(6), withLearner, 3, 5},
+		"leader without a quorum":  {newMembersWithCurrent(4), newMembersWithCurrent(4), 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel()
+			for range roundCount - 1 {
+				addRound(&m.IndexSurvey, m.indexStores, test.earlierMembers, m.ranges)
+			}
+			addRound(&m.IndexSurvey, m.indexStores, test.lastMembers, m.ranges[:test.lastRangeCount])
+			index := NewSnapshot(m.Evidence).describeIndex()
+			if index.VotersUp != test.expectedVoterCount || index.VotersUp > 0 && index.RangeCount != len(m.ranges) {
+				t.Errorf("%d ranges have %d live voters, expected %d with %d", index.RangeCount, index.VotersUp, len(m.ranges), test.expectedVoterCount)
+			}
+		})
+	}
+}
