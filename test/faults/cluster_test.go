@@ -21,6 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/apimodel"
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const (
@@ -71,7 +72,7 @@ func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeEx
 	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	c.requireSuccess(err)
 	t.Cleanup(c.removeDirectory)
-	basePort, release, err := fixture.ReservePorts(firstPort)
+	basePort, release, err := harness.ReservePorts(firstPort)
 	c.requireSuccess(err)
 	t.Cleanup(release)
 	layout := devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 var (
@@ -35,7 +36,7 @@ func TestMain(m *testing.M) {
 		directory, err := os.MkdirTemp("", "tristore-faults-")
 		if err == nil {
 			defer os.RemoveAll(directory)
-			executable, err = fixture.BuildExecutable(directory)
+			executable, err = harness.BuildExecutable(directory)
 		}
 		if err != nil {
 			panic(err)

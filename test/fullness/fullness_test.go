@@ -24,7 +24,7 @@ import (
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const (
@@ -90,9 +90,9 @@ func (c *testCluster) mountFilesystems(directory string, layout devcluster.Layou
 
 func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t}
-	executable, err := fixture.BuildExecutable(t.TempDir())
+	executable, err := harness.BuildExecutable(t.TempDir())
 	c.requireSuccess(err)
-	basePort, releasePorts, err := fixture.ReservePorts(lowestPort)
+	basePort, releasePorts, err := harness.ReservePorts(lowestPort)
 	c.requireSuccess(err)
 	defer releasePorts()
 	options := devcluster.Options{DataDirectory: t.TempDir(), Executable: executable, Layout: devcluster.Layout{BasePort: basePort, NodesPerSite: 3, DrivesPerNode: 2}}

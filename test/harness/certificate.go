@@ -16,8 +16,8 @@ import (
 	"github.com/tristore/tristore/internal/devcluster"
 )
 
-// writeCertificate writes a self-signed certificate for 127.0.0.1.
-func writeCertificate(certificatePath, keyPath string) error {
+// WriteCertificate writes a self-signed certificate for 127.0.0.1.
+func WriteCertificate(certificatePath, keyPath string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -49,5 +49,5 @@ func EnableHTTPS(layout *devcluster.Layout, directory string) error {
 	}
 	layout.CertificateFile = filepath.Join(directory, "certificate.pem")
 	layout.KeyFile = filepath.Join(directory, "key.pem")
-	return writeCertificate(layout.CertificateFile, layout.KeyFile)
+	return WriteCertificate(layout.CertificateFile, layout.KeyFile)
 }

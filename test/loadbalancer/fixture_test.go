@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const (
@@ -41,7 +42,7 @@ func startBalancedCluster(t *testing.T) *balancedCluster {
 	c := &balancedCluster{Cluster: started, t: t, socketPath: filepath.Join(directory, "socket")}
 	c.requireSuccess(err)
 	t.Cleanup(func() { c.requireSuccess(c.Close()) })
-	basePort, release, err := fixture.ReservePorts(firstPort)
+	basePort, release, err := harness.ReservePorts(firstPort)
 	c.requireSuccess(err)
 	t.Cleanup(release)
 	address := fmt.Sprintf("127.0.0.1:%d", basePort+1)
