@@ -8,7 +8,7 @@ linters:
       rules:
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,systembucket,jobs,destination,replicator,inventory,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,systembucket,jobs,destination,replicator,inventory,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,textfile,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
@@ -19,7 +19,7 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
         interfaces:
           list-mode: lax
-          files: ["!$test", "**/internal/{object,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{object,feed,notification,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,textfile,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/recovery, desc: it is in a higher layer}
@@ -28,7 +28,7 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/history, desc: it is in a higher layer}
         objects:
           list-mode: lax
-          files: ["!$test", "**/internal/{index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,textfile,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/feed, desc: it is in a higher layer}
@@ -37,14 +37,14 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}
         tiers:
           list-mode: lax
-          files: ["!$test", "**/internal/{replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{replication,pebblestore,drive,placement,rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,textfile,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/index, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/extent, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/identity, desc: it is in a higher layer}
         mechanisms:
           list-mode: lax
-          files: ["!$test", "**/internal/{rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{rpc,pki,release,cluster,encryption,erasure,keyspan,buffer,checksum,fault,flow,tcp,textfile,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/replication, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/pebblestore, desc: it is in a higher layer}

@@ -5,6 +5,7 @@
 Each entry says who found the bug, how it showed, its cause, the fix with any failed attempts, its test and its cost.
 The README lists those that are still [open](../README.md#known-issues).
 
+- [Certificates and the root key were refused with a byte order mark](bug-byte-order-mark-in-security-files.md)
 - [A retried read reused its segments, and the gateway crashed](bug-retried-read-reused-its-segments.md)
 - [A restored copy of an abandoned store forgot its rollback](bug-abandoned-copy-forgot-its-rollback.md)
 - [A deposed leader counted a delegated snapshot as an acknowledgment](bug-delegated-snapshot-acknowledged-another-entry.md)

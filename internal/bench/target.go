@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/bench/s3client"
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // Target is an S3 service. Its JSON form is the line that `tristore dev --json` prints.
@@ -86,7 +87,7 @@ func (t Target) NewClientConfig(timeout time.Duration) (s3client.Config, error) 
 	case t.CABundle == "":
 		return config, nil
 	}
-	certificates, err := os.ReadFile(t.CABundle)
+	certificates, err := textfile.Read(t.CABundle)
 	if err != nil {
 		return config, fmt.Errorf("read CA bundle: %w", err)
 	}

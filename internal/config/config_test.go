@@ -270,3 +270,33 @@ func TestInitializeSecurityRefusesARenamedSite(t *testing.T) {
 		t.Errorf("issued %v with error %v, expected no certificate and an error that names both sites", issued, err)
 	}
 }
+
+func TestSecurityFilesWithByteOrderMarkAndCRLFLoad(t *testing.T) {
+	parsed := mustParse(t, buildValidFile(), t.TempDir())
+	if _, err := parsed.InitializeSecurity(); err != nil {
+		t.Fatal(err)
+	}
+	expectedKey, err := parsed.LoadRootKey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	paths, _ := filepath.Glob(filepath.Join(parsed.SecurityDirectory, "*.*"))
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		if err == nil {
+			err = os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(contents), "\n", "\r\n")), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actualKey, err := parsed.LoadRootKey(); err != nil || actualKey.SecretKey != expectedKey.SecretKey {
+		t.Errorf("LoadRootKey returned key %s and error %v, expected key %s", actualKey.AccessKey, err, expectedKey.AccessKey)
+	}
+	if _, err := pki.LoadCredentials(parsed.SecurityDirectory, parsed.Nodes[0].Name, parsed.Nodes[0].ID()); err != nil {
+		t.Errorf("LoadCredentials: %v", err)
+	}
+	if issuedNames, err := parsed.InitializeSecurity(); err != nil || len(issuedNames) > 0 {
+		t.Errorf("InitializeSecurity issued %v with error %v, expected no certificate", issuedNames, err)
+	}
+}

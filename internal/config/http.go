@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // AdminHost returns the host of the node's admin address, or "" if it has none.
@@ -62,7 +63,7 @@ func (s S3) NewHTTPTransport() (*http.Transport, error) {
 	if s.CertificateFile == "" {
 		return transport, nil
 	}
-	certificates, err := os.ReadFile(s.CertificateFile)
+	certificates, err := textfile.Read(s.CertificateFile)
 	if err != nil {
 		return nil, fmt.Errorf("read s3.certificate_file: %w", err)
 	}

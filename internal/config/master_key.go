@@ -2,11 +2,11 @@ package config
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // MasterKeyPath returns the file that holds the master key.
@@ -33,7 +33,7 @@ func LoadMasterKey(path string) (*encryption.MasterKey, error) {
 }
 
 func readSecretFile(path string) ([]byte, error) {
-	contents, err := os.ReadFile(path)
+	contents, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

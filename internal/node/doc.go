@@ -60,7 +60,7 @@
 //   - tiers: index, extent, identity.
 //   - mechanisms: replication, pebblestore, drive, placement.
 //   - foundations: rpc, pki, release, cluster, encryption, erasure, keyspan, buffer, checksum, fault, flow, tcp,
-//     maxprocs, timing, worker, trace.
+//     maxprocs, textfile, timing, worker, trace.
 //
 // The largest ones are divided further:
 //

@@ -5,8 +5,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
+
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // Credentials are one identity's key pair and the authority that it trusts.
@@ -18,7 +19,7 @@ type Credentials struct {
 // LoadRoots reads the certificate of the authority from a security directory.
 func LoadRoots(directory string) (*x509.CertPool, error) {
 	authorityPath, _ := buildPaths(directory, AuthorityName)
-	authority, err := os.ReadFile(authorityPath)
+	authority, err := textfile.Read(authorityPath)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}

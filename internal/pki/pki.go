@@ -22,6 +22,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // The identity of the command-line tools, which no node may have.
@@ -80,7 +82,7 @@ func (a *Authority) IssueCertificate(name string, nodeID uint32, roles []string,
 // certificate, or one of a release before 0.5.0.
 func ReadSite(directory, name string) (string, error) {
 	certificatePath, _ := buildPaths(directory, name)
-	encoded, err := os.ReadFile(certificatePath)
+	encoded, err := textfile.Read(certificatePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}

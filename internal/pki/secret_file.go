@@ -4,11 +4,21 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // LoadKeyPair reads a PEM certificate and its key, and protects the key's file.
 func LoadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	keyPair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	certificates, err := textfile.Read(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := textfile.Read(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	keyPair, err := tls.X509KeyPair(certificates, key)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
