@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // videoSize exceeds the multipart threshold of every client except rclone.
@@ -50,9 +51,9 @@ func checkError(t *testing.T, err error) {
 func generateFiles() map[string][]byte {
 	return map[string][]byte{
 		"2027/01/08/empty.jpg":        {},
-		"2027/01/08/a+b c%20&é#1.jpg": fixture.GenerateBytes(1, 4096),
-		"2027/01/09/photo.jpg":        fixture.GenerateBytes(2, 1_300_000),
-		"video.mp4":                   fixture.GenerateBytes(3, videoSize),
+		"2027/01/08/a+b c%20&é#1.jpg": harness.GenerateBytes(1, 4096),
+		"2027/01/09/photo.jpg":        harness.GenerateBytes(2, 1_300_000),
+		"video.mp4":                   harness.GenerateBytes(3, videoSize),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // programTests need a program in PATH. A missing program fails its test; select the installed ones with -run.
@@ -35,7 +36,7 @@ func TestClients(t *testing.T) {
 			for name, test := range libraryTests {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					transport, err := cluster.NewTransport()
+					transport, err := harness.NewTransport(cluster.CertificateFile)
 					checkError(t, err)
 					test(t, cluster.Description, transport)
 				})

@@ -16,8 +16,6 @@ import (
 	"github.com/tristore/tristore/internal/devcluster"
 )
 
-const firstPort = 16100
-
 // Options extends those of a development cluster. Without a DataDirectory, the cluster uses a temporary one, and
 // without an Executable, a build of the working tree.
 type Options struct {
@@ -41,11 +39,6 @@ type Cluster struct {
 	temporaryDirectory string
 	releasePorts       func()
 	history            bytes.Buffer
-}
-
-// Start builds the binary and starts a cluster on free ports.
-func Start(layout devcluster.Layout, usesHTTPS bool) (*Cluster, error) {
-	return StartWithOptions(context.Background(), Options{Options: devcluster.Options{Layout: layout}, LowestPort: firstPort, UsesHTTPS: usesHTTPS})
 }
 
 // StartWithOptions starts a cluster. ctx bounds only the start.
@@ -104,14 +97,14 @@ func GenerateBytes(seed byte, size int) []byte {
 	return content
 }
 
-// NewTransport returns an HTTP transport that trusts the cluster's certificate, and neither
+// NewTransport returns an HTTP transport that trusts certificateFile, if that is set, and neither
 // uses a proxy nor decompresses responses.
-func (c *Cluster) NewTransport() (*http.Transport, error) {
+func NewTransport(certificateFile string) (*http.Transport, error) {
 	transport := &http.Transport{DisableCompression: true, ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 32, ExpectContinueTimeout: time.Minute}
-	if c.CertificateFile == "" {
+	if certificateFile == "" {
 		return transport, nil
 	}
-	certificate, err := os.ReadFile(c.CertificateFile)
+	certificate, err := os.ReadFile(certificateFile)
 	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificate)
 	return transport, err

@@ -14,11 +14,12 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/test/harness"
 )
 
 func TestOnlyUnsignedReadOfReadyPathIsAProbe(t *testing.T) {
 	c := startBalancedCluster(t)
-	transport, err := c.NewTransport()
+	transport, err := harness.NewTransport(c.CertificateFile)
 	c.requireSuccess(err)
 	for _, test := range []struct {
 		method, query, authorization string
@@ -52,7 +53,7 @@ func TestProxyQueuesLittleForASlowDownload(t *testing.T) {
 	const minBytesPerSecond = 8000
 	const maxQueuedBytes = 3 * 30 * minBytesPerSecond
 	c := startBalancedCluster(t)
-	transport, err := c.NewTransport()
+	transport, err := harness.NewTransport(c.CertificateFile)
 	c.requireSuccess(err)
 	sendRequest := func(method string, body []byte) io.Closer {
 		request, err := http.NewRequestWithContext(t.Context(), method, c.endpoint+"/"+c.Bucket+"/video", bytes.NewReader(body))

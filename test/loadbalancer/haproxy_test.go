@@ -16,12 +16,13 @@ import (
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // startLoad writes, reads and deletes objects through HAProxy without retries. Any failure fails the test.
 func (c *balancedCluster) startLoad() (stop func()) {
 	const workerCount, objectBytes = 24, 40_000
-	transport, err := c.NewTransport()
+	transport, err := harness.NewTransport(c.CertificateFile)
 	c.requireSuccess(err)
 	client, err := s3client.New(s3client.Config{
 		Endpoints: []string{c.endpoint}, Region: c.Region, Bucket: c.Bucket, AccessKey: c.AccessKey, SecretKey: c.SecretKey,

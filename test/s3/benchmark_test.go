@@ -11,7 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 var siteRTT = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites in BenchmarkOperations")
@@ -61,7 +61,7 @@ func (c client) prepareRequest(method, key, query string, body []byte, headers .
 
 func listObjectOperations() (operations []timedOperation) {
 	for _, size := range []int{4 << 10, 160_000, 4 << 20, 64 << 20} {
-		content, key := fixture.GenerateBytes(1, size), strconv.Itoa(size)
+		content, key := harness.GenerateBytes(1, size), strconv.Itoa(size)
 		operations = append(operations,
 			timedOperation{"Put/" + key, func(c client) func() { return c.prepareRequest("PUT", key, "", content) }},
 			timedOperation{"Get/" + key, func(c client) func() { return c.prepareRequest("GET", key, "", nil) }},
@@ -108,7 +108,7 @@ func (c client) putNumberedKeys(format string, count int) []string {
 }
 
 func listMultipartOperations() []timedOperation {
-	content := fixture.GenerateBytes(2, 8<<20)
+	content := harness.GenerateBytes(2, 8<<20)
 	return []timedOperation{
 		{"CreateUpload", func(c client) func() { return c.prepareRequest("POST", "upload", "uploads", nil) }},
 		{"UploadPart/8MiB", func(c client) func() {

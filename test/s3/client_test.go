@@ -20,7 +20,7 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const minPartSize = 5 << 20
@@ -256,7 +256,7 @@ func computeChecksum(algorithm checksum.Algorithm, content string) string {
 	return base64.StdEncoding.EncodeToString(digest.Sum(nil))
 }
 
-func generateText(seed byte, size int) string { return string(fixture.GenerateBytes(seed, size)) }
+func generateText(seed byte, size int) string { return string(harness.GenerateBytes(seed, size)) }
 
 // upload is a multipart upload in progress.
 type upload struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // testCluster is what the tests use of either kind of cluster.
@@ -93,7 +94,7 @@ func startProcesses(t testing.TB, layout devcluster.Layout) *testCluster {
 }
 
 func connectToProcesses(processes *fixture.Cluster) (*testCluster, error) {
-	transport, err := processes.NewTransport()
+	transport, err := harness.NewTransport(processes.CertificateFile)
 	return &testCluster{
 		Description: processes.Description, transport: transport, admin: processes.NewAdminClient(),
 		dial: new(net.Dialer).DialContext, executable: processes.Executable,
