@@ -26,6 +26,7 @@ func (f *targetFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.fields.Region, "region", "", "signing region ($AWS_REGION, or us-east-1)")
 	flags.StringVar(&f.fields.AccessKey, "access-key", "", "access key ID ($AWS_ACCESS_KEY_ID)")
 	flags.StringVar(&f.fields.SecretKey, "secret-key", "", "secret key ($AWS_SECRET_ACCESS_KEY)")
+	flags.StringVar(&f.fields.SessionToken, "session-token", "", "token of temporary credentials ($AWS_SESSION_TOKEN)")
 	flags.StringVar(&f.fields.CABundle, "ca-bundle", "", "PEM `file` of the certificates to trust for https ($AWS_CA_BUNDLE)")
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -268,5 +269,56 @@ func TestPhoneDisconnectionsAreNoOutageViolations(t *testing.T) {
 	report := history.Check(history.Options{Outages: []history.Outage{{End: math.MaxInt64}}}, histories...)
 	if report.OutcomeCounts["PUT"]["unknown"] == 0 || report.ViolationCounts[history.OutageWrite]+report.ViolationCounts[history.OutageRead] > 0 {
 		t.Fatalf("outcomes %v and violations %v, expected abandoned PUTs and no failure in the outage", report.OutcomeCounts, report.ViolationCounts)
+	}
+}
+
+func TestSessionTokenIsSignedInEveryRequest(t *testing.T) {
+	const token = "session/token+="
+	for name, formShare := range map[string]float64{"header": -1, "presigned URL": 0, "form": 1} {
+		store := newFakeStore(noDefect)
+		target := serve(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			sentToken := request.URL.Query().Get("X-Amz-Security-Token")
+			if strings.Contains(request.Header.Get("Authorization"), "x-amz-security-token") {
+				sentToken = request.Header.Get("X-Amz-Security-Token")
+			}
+			isForm := strings.HasPrefix(request.Header.Get("Content-Type"), "multipart/form-data")
+			if isForm {
+				policy, _ := base64.StdEncoding.DecodeString(request.FormValue("policy")) // An invalid policy lacks the token.
+				if bytes.Contains(policy, []byte(token)) {
+					sentToken = request.FormValue("x-amz-security-token")
+				}
+			}
+			if sentToken != token {
+				t.Errorf("%s: %s has the signed token %q, expected %q", name, request.Method, sentToken, token)
+			}
+			if isForm { // The fake store has no forms.
+				writeError(writer, http.StatusServiceUnavailable, "SlowDown")
+			} else {
+				store.ServeHTTP(writer, request)
+			}
+		}))
+		target.SessionToken = token
+		config := newTestConfig(target)
+		config.MaximumBytes = 20 << 10
+		if formShare >= 0 {
+			config.Phone = &s3client.PhoneConfig{MinBytesPerSecond: 2e6, MaxBytesPerSecond: 2e6, FormShare: formShare}
+		}
+		measurements, err := Run(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if errorCounts := measurements.Summarize().ErrorCounts; formShare < 1 && len(errorCounts) > 0 {
+			t.Errorf("%s: errors %v, expected none", name, errorCounts)
+		}
+	}
+}
+
+func TestSessionTokenOfTheEnvironmentAppliesOnlyToItsAccessKey(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "temporary")
+	t.Setenv("AWS_SESSION_TOKEN", "token")
+	for accessKey, expectedToken := range map[string]string{"": "token", "temporary": "token", "permanent": ""} {
+		if token := (Target{AccessKey: accessKey}).WithDefaults(LoadEnvironmentTarget()).SessionToken; token != expectedToken {
+			t.Errorf("access key %q has the token %q, expected %q", accessKey, token, expectedToken)
+		}
 	}
 }

@@ -25,6 +25,8 @@ type Target struct {
 	Bucket    string   `json:"bucket"`
 	AccessKey string   `json:"access_key"`
 	SecretKey string   `json:"secret_key"`
+	// SessionToken is empty for a permanent key.
+	SessionToken string `json:"session_token"`
 	// CABundle is the path of PEM certificates to trust in place of the system's.
 	CABundle string `json:"ca_bundle"`
 	// PIDs lists the server processes on this machine whose CPU time and memory are measured.
@@ -48,16 +50,17 @@ func ReadTarget(input io.Reader) (Target, error) {
 // LoadEnvironmentTarget returns the fields that the standard AWS variables and TRISTORE_BUCKET set.
 func LoadEnvironmentTarget() Target {
 	return Target{
-		Endpoints: strings.FieldsFunc(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), func(r rune) bool { return r == ',' }),
-		Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Bucket:    os.Getenv("TRISTORE_BUCKET"),
-		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"),
-		SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
-		CABundle:  os.Getenv("AWS_CA_BUNDLE"),
+		Endpoints:    strings.FieldsFunc(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), func(r rune) bool { return r == ',' }),
+		Region:       cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Bucket:       os.Getenv("TRISTORE_BUCKET"),
+		AccessKey:    os.Getenv("AWS_ACCESS_KEY_ID"),
+		SecretKey:    os.Getenv("AWS_SECRET_ACCESS_KEY"),
+		SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+		CABundle:     os.Getenv("AWS_CA_BUNDLE"),
 	}
 }
 
-// WithDefaults returns the target with each empty field taken from defaults.
+// WithDefaults returns the target with each empty field taken from defaults, except the session token of another access key.
 func (t Target) WithDefaults(defaults Target) Target {
 	if len(t.Endpoints) == 0 {
 		t.Endpoints = defaults.Endpoints
@@ -67,6 +70,9 @@ func (t Target) WithDefaults(defaults Target) Target {
 	}
 	t.Region = cmp.Or(t.Region, defaults.Region)
 	t.Bucket = cmp.Or(t.Bucket, defaults.Bucket)
+	if t.AccessKey == "" || t.AccessKey == defaults.AccessKey {
+		t.SessionToken = cmp.Or(t.SessionToken, defaults.SessionToken)
+	}
 	t.AccessKey = cmp.Or(t.AccessKey, defaults.AccessKey)
 	t.SecretKey = cmp.Or(t.SecretKey, defaults.SecretKey)
 	t.CABundle = cmp.Or(t.CABundle, defaults.CABundle)
@@ -76,7 +82,7 @@ func (t Target) WithDefaults(defaults Target) Target {
 // NewClientConfig checks that the target is complete.
 func (t Target) NewClientConfig(timeout time.Duration) (s3client.Config, error) {
 	config := s3client.Config{Endpoints: t.Endpoints, Region: cmp.Or(t.Region, "us-east-1"), Bucket: t.Bucket,
-		AccessKey: t.AccessKey, SecretKey: t.SecretKey, Timeout: cmp.Or(timeout, DefaultTimeout)}
+		AccessKey: t.AccessKey, SecretKey: t.SecretKey, SessionToken: t.SessionToken, Timeout: cmp.Or(timeout, DefaultTimeout)}
 	switch {
 	case len(t.Endpoints) == 0:
 		return config, errors.New("no endpoint: set --target, --endpoint or AWS_ENDPOINT_URL")

@@ -30,6 +30,8 @@ type Config struct {
 	Endpoints            []string
 	Region, Bucket       string
 	AccessKey, SecretKey string
+	// SessionToken is empty for a permanent key.
+	SessionToken string
 	// TLS configures https endpoints. Nil means the defaults.
 	TLS *tls.Config
 	// Timeout bounds a connection attempt, the transfer of each 256 KiB and the wait for a response.
@@ -91,7 +93,7 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{
 		config: config,
-		signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region),
+		signer: sigv4.NewSessionSigner(config.AccessKey, config.SecretKey, config.SessionToken, config.Region),
 	}
 	for index, rawURL := range config.Endpoints {
 		endpoint, err := newEndpoint(uint16(index), rawURL, config.TLS)

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	transferSize  = 256 << 10
-	signedHeaders = "host;x-amz-content-sha256;x-amz-date"
+	transferSize        = 256 << 10
+	permanentKeyHeaders = "host;x-amz-content-sha256;x-amz-date"
+	sessionHeaders      = permanentKeyHeaders + ";x-amz-security-token"
 )
 
 var transferBuffers = sync.Pool{New: func() any { return new([transferSize]byte) }}
@@ -171,13 +172,19 @@ func (c *Client) appendHeader(output []byte, connection *connection, host string
 		output = sigv4.AppendEscapedPath(append(output, '/'), request.key)
 	}
 	canonical := append(appendStrings(connection.canonicalRequest[:0], request.method, "\n"), output[pathStart:]...)
-	connection.canonicalRequest = appendStrings(canonical, "\n", request.query, "\nhost:", host, "\nx-amz-content-sha256:", payloadHash,
-		"\nx-amz-date:", timestamp, "\n\n", signedHeaders, "\n", payloadHash)
+	canonical = appendStrings(canonical, "\n", request.query, "\nhost:", host, "\nx-amz-content-sha256:", payloadHash, "\nx-amz-date:", timestamp)
 	if request.query != "" {
 		output = appendStrings(output, "?", request.query)
 	}
-	output = appendStrings(output, " HTTP/1.1\r\nHost: ", host, "\r\nX-Amz-Content-Sha256: ", payloadHash, "\r\nX-Amz-Date: ", timestamp, "\r\nAuthorization: ")
-	output = c.signer.AppendAuthorization(output, timestamp, signedHeaders, connection.canonicalRequest)
+	output = appendStrings(output, " HTTP/1.1\r\nHost: ", host, "\r\nX-Amz-Content-Sha256: ", payloadHash, "\r\nX-Amz-Date: ", timestamp)
+	signedHeaders := permanentKeyHeaders
+	if token := c.config.SessionToken; token != "" {
+		signedHeaders = sessionHeaders
+		canonical = appendStrings(canonical, "\nx-amz-security-token:", token)
+		output = appendStrings(output, "\r\nX-Amz-Security-Token: ", token)
+	}
+	connection.canonicalRequest = appendStrings(canonical, "\n\n", signedHeaders, "\n", payloadHash)
+	output = c.signer.AppendAuthorization(append(output, "\r\nAuthorization: "...), timestamp, signedHeaders, connection.canonicalRequest)
 	if request.method == http.MethodPut || request.method == http.MethodPost {
 		output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), request.size+int64(len(request.document)), 10)
 	}

@@ -14,6 +14,9 @@ func (s *Signer) PresignForm(bucket, key string, lifetime time.Duration, now tim
 	fields := map[string]string{
 		"key": key, "x-amz-algorithm": Algorithm, "x-amz-credential": s.accessKeyID + "/" + signingKey.scope, "x-amz-date": timestamp,
 	}
+	if s.sessionToken != "" {
+		fields["x-amz-security-token"] = s.sessionToken
+	}
 	conditions := []map[string]string{{"bucket": bucket}}
 	for name, value := range fields {
 		conditions = append(conditions, map[string]string{name: value})

@@ -13,12 +13,18 @@ import (
 // Signer signs requests with one access key. It is safe for concurrent use.
 type Signer struct {
 	accessKeyID, secretKey, region string
+	sessionToken                   string
 	currentKey                     atomic.Pointer[signingKey]
 }
 
 // NewSigner returns a Signer for the S3 service in region.
 func NewSigner(accessKeyID, secretKey, region string) *Signer {
-	return &Signer{accessKeyID: accessKeyID, secretKey: secretKey, region: region}
+	return NewSessionSigner(accessKeyID, secretKey, "", region)
+}
+
+// NewSessionSigner returns a Signer whose Sign, Presign and PresignForm also send sessionToken, unless it is empty.
+func NewSessionSigner(accessKeyID, secretKey, sessionToken, region string) *Signer {
+	return &Signer{accessKeyID: accessKeyID, secretKey: secretKey, sessionToken: sessionToken, region: region}
 }
 
 func (s *Signer) getKey(timestamp string) *signingKey {
@@ -53,6 +59,9 @@ func (s *Signer) Sign(request *http.Request, payloadHash string, now time.Time) 
 	timestamp := now.UTC().Format(TimeFormat)
 	request.Header["X-Amz-Date"] = []string{timestamp}
 	request.Header["X-Amz-Content-Sha256"] = []string{payloadHash}
+	if s.sessionToken != "" {
+		request.Header["X-Amz-Security-Token"] = []string{s.sessionToken}
+	}
 	canonical := prepareCanonicalRequest(request, query, payloadHash)
 	var canonicalStorage [canonicalRequestCapacity]byte
 	var authorizationStorage [384]byte
@@ -77,6 +86,9 @@ func (s *Signer) Presign(request *http.Request, lifetime time.Duration, now time
 		Parameter{"X-Amz-Date", timestamp},
 		Parameter{"X-Amz-Expires", strconv.FormatInt(int64(lifetime/time.Second), 10)},
 		Parameter{"X-Amz-SignedHeaders", canonical.signedHeaders})
+	if s.sessionToken != "" {
+		canonical.query = append(canonical.query, Parameter{"X-Amz-Security-Token", s.sessionToken})
+	}
 	requestSignature := key.signRequest(timestamp, canonical.appendTo(nil))
 	request.URL.RawQuery = string(appendCanonicalQuery(nil, canonical.query, false)) +
 		"&X-Amz-Signature=" + hex.EncodeToString(requestSignature[:])
