@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/result"
 	"github.com/tristore/tristore/internal/bench/s3client"
@@ -39,6 +41,10 @@ type Load struct {
 	Endpoints []string
 	// Date is that of the keys. The default is the current date.
 	Date time.Time
+	// Seed, if set, determines the keys, sizes and contents. It must not repeat on a cluster.
+	Seed uint64
+	// Credentials, if set, replace the root key.
+	Credentials *aws.Credentials
 }
 
 func (c *Cluster) buildTarget(nodes []devcluster.NodeDescription) bench.Target {
@@ -68,8 +74,11 @@ func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error
 	if load.Endpoints != nil {
 		target.Endpoints = load.Endpoints
 	}
+	if load.Credentials != nil {
+		target.AccessKey, target.SecretKey, target.SessionToken = load.Credentials.AccessKeyID, load.Credentials.SecretAccessKey, load.Credentials.SessionToken
+	}
 	return bench.Run(ctx, bench.Config{
-		Target: target, Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1,
+		Target: target, Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1, Seed: load.Seed,
 		MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: clientTimeout, PartSize: partSize, History: &c.history,
 	})
 }

@@ -62,17 +62,22 @@ func ReadProcessorSeconds(member devcluster.NodeDescription) (float64, error) {
 	return time.Duration(processorTime.Nano()).Seconds(), err
 }
 
+// SumProcessorSeconds returns the CPU time that the processes of nodes have used.
+func SumProcessorSeconds(nodes []devcluster.NodeDescription) (total float64, err error) {
+	for _, member := range nodes {
+		seconds, err := ReadProcessorSeconds(member)
+		if err != nil {
+			return 0, err
+		}
+		total += seconds
+	}
+	return total, nil
+}
+
 // LogLoad logs the usage per PUT of measured, and its latencies.
 func (u Usage) LogLoad(measured *result.Result) {
 	u.Log("PUT", CountPuts(measured))
 	log.Print(FormatLatencyReport(measured.SumSeconds(0, len(measured.Timeline)), u.metricGrowth))
-}
-
-// FormatProcessorTime returns one line with the CPU time of each role, divided by unitCount.
-func (u Usage) FormatProcessorTime(unit string, unitCount float64) string {
-	gateway, index, storage := u.processorSeconds[config.RoleGateway], u.processorSeconds[config.RoleIndex], u.processorSeconds[config.RoleStorage]
-	scale := 1e6 / unitCount
-	return fmt.Sprintf("%.0f µs per %s: gateway %.0f, index %.0f, storage %.0f", scale*(gateway+index+storage), unit, scale*gateway, scale*index, scale*storage)
 }
 
 // Log logs the usage divided by unitCount.

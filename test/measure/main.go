@@ -12,10 +12,10 @@ import (
 	"github.com/tristore/tristore/test/measure/aged"
 	"github.com/tristore/tristore/test/measure/collection"
 	"github.com/tristore/tristore/test/measure/cost"
-	"github.com/tristore/tristore/test/measure/feed"
 	"github.com/tristore/tristore/test/measure/growth"
 	"github.com/tristore/tristore/test/measure/operations"
 	"github.com/tristore/tristore/test/measure/outage"
+	"github.com/tristore/tristore/test/measure/overhead"
 	"github.com/tristore/tristore/test/measure/overload"
 	"github.com/tristore/tristore/test/measure/rebuild"
 	"github.com/tristore/tristore/test/measure/repack"
@@ -31,10 +31,10 @@ var subcommands = []struct {
 	{"aged", "operations on every index range of a five-year-old bucket", aged.Main},
 	{"collection", "passes of garbage collection and of the audit", collection.Main},
 	{"cost", "CPU time of each role per PUT, and pauses of a leader or a site", cost.Main},
-	{"feed", "CPU time per PUT and delivery latency of a feed with one webhook", feed.Main},
 	{"growth", "rebalancing and draining under load", growth.Main},
 	{"operations", "S3 operations that tristore bench does not send", operations.Main},
 	{"outage", "a month without a site, with the work of its operator", outage.Main},
+	{"overhead", "CPU time that encryption, a session or a webhook adds to the main job", overhead.Main},
 	{"overload", "twice the capacity of one resource", overload.Main},
 	{"rebuild", "a site outage during a rebuild", rebuild.Main},
 	{"repack", "space and reads before and after repacking", repack.Main},

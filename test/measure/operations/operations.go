@@ -93,7 +93,7 @@ func (g *gateways) measureOperation(ctx context.Context, measured operation) err
 		return err
 	}
 	log.Printf("%s: measuring %d requests on %d connections", measured.name, measured.requestCount, measured.connectionCount)
-	firstSeconds, err := g.sumProcessorSeconds()
+	firstSeconds, err := harness.SumProcessorSeconds(g.nodes)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (g *gateways) measureOperation(ctx context.Context, measured operation) err
 		return err
 	}
 	duration := time.Since(startTime)
-	lastSeconds, err := g.sumProcessorSeconds()
+	lastSeconds, err := harness.SumProcessorSeconds(g.nodes)
 	if err != nil {
 		return err
 	}
@@ -129,15 +129,4 @@ func (g *gateways) sendRequests(ctx context.Context, connectionCount, firstIndex
 		})
 	}
 	return connections.Wait()
-}
-
-func (g *gateways) sumProcessorSeconds() (total float64, err error) {
-	for _, member := range g.nodes {
-		seconds, err := harness.ReadProcessorSeconds(member)
-		if err != nil {
-			return 0, err
-		}
-		total += seconds
-	}
-	return total, nil
 }
