@@ -20,7 +20,7 @@ type options struct {
 	putRatePerGateway, sizeScale float64
 	workload, rangeWriteLimit    string
 	pausesNode, pausesSite       bool
-	starvesNode                  bool
+	starvesNode, killsNode       bool
 	isVersioned                  bool
 	idleWindow, warmUp, window   time.Duration
 }
@@ -39,6 +39,7 @@ func Main() {
 	flag.BoolVar(&o.pausesNode, "pause-node", false, "repeat the load while the busiest index leader is paused for half of -window")
 	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
 	flag.BoolVar(&o.starvesNode, "starve-node", false, "like -pause-node, in pauses of 50 to 250 ms throughout -window")
+	flag.BoolVar(&o.killsNode, "kill-node", false, "like -pause-node, but that leader is killed and started again")
 	flag.BoolVar(&o.isVersioned, "versioning", false, "enable versioning on the bucket")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
 		o.Settings = map[string]string{"range_write_limit": o.rangeWriteLimit}
@@ -79,7 +80,7 @@ func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
 		return err
 	}
 	usage.LogLoad(measured)
-	if o.pausesNode || o.pausesSite || o.starvesNode {
+	if o.pausesNode || o.pausesSite || o.starvesNode || o.killsNode {
 		if err := measurePause(ctx, c, load, func() error { return o.injectPause(ctx, c) }); err != nil {
 			return err
 		}
@@ -90,6 +91,9 @@ func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
 func (o *options) injectPause(ctx context.Context, c *harness.Cluster) error {
 	if o.starvesNode {
 		return starveBusiestLeader(ctx, c, o.window)
+	}
+	if o.killsNode {
+		return restartBusiestLeader(ctx, c, o.window)
 	}
 	return pauseBusiestLeader(ctx, c, o.pausesSite, o.window)
 }

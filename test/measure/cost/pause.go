@@ -36,6 +36,21 @@ func pauseBusiestLeader(ctx context.Context, c *harness.Cluster, isWholeSite boo
 	return errors.Join(err, sendSignal(syscall.SIGCONT))
 }
 
+// restartBusiestLeader kills that index node at one quarter of window, and starts it at three quarters.
+func restartBusiestLeader(ctx context.Context, c *harness.Cluster, window time.Duration) error {
+	killTime := time.Now().Add(window / 4)
+	leader, err := harness.FindBusiestLeader(ctx, c.Describe().Nodes)
+	if err != nil {
+		return fmt.Errorf("find the busiest index leader: %w", err)
+	}
+	timing.Sleep(ctx, time.Until(killTime))
+	if err := c.StopNode(leader.Name, syscall.SIGKILL); err != nil {
+		return err
+	}
+	timing.Sleep(ctx, window/2)
+	return c.StartNode(leader.Name)
+}
+
 // starveBusiestLeader stops that index node for half of window, in pauses of 50 to 250 ms.
 func starveBusiestLeader(ctx context.Context, c *harness.Cluster, window time.Duration) error {
 	leader, err := harness.FindBusiestLeader(ctx, c.Describe().Nodes)
