@@ -21,7 +21,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
-	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
@@ -399,48 +398,4 @@ func (u *undeletion) reportOutcome(outcome UndeletedObject, isSkipped bool, err 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.visit(outcome)
-}
-
-func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.UndeleteRequest) (*recoverypb.UndeleteResponse, error) {
-	row := &indexpb.Object{}
-	if err := indexpb.DecodeRow(request.Row, row); err != nil {
-		return nil, err
-	}
-	address := object.Address{BucketID: request.BucketId, Key: string(request.Key)}
-	if request.RestoresVersion {
-		return s.restoreVersion(ctx, request, address, row)
-	}
-	if !request.Overwrites {
-		exists, err := s.config.Objects.HasObject(ctx, address)
-		if exists || err != nil {
-			return &recoverypb.UndeleteResponse{IsSkipped: exists}, err
-		}
-	}
-	if err := s.config.Objects.CheckUndelete(ctx, address); err != nil || request.IsDryRun {
-		return &recoverypb.UndeleteResponse{}, err
-	}
-	isStored, err := s.config.Objects.Undelete(ctx, address, row, request.Overwrites)
-	if isStored {
-		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key)
-	}
-	return &recoverypb.UndeleteResponse{IsSkipped: !isStored}, err
-}
-
-func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.UndeleteRequest, address object.Address, row *indexpb.Object) (*recoverypb.UndeleteResponse, error) {
-	if request.Overwrites {
-		if err := s.config.Objects.NameDisplacedVersion(ctx, address, row); err != nil {
-			return nil, err
-		}
-	}
-	position, err := s.config.Objects.LocateVersion(ctx, address, row, request.Overwrites)
-	if err != nil {
-		return nil, err
-	}
-	if !position.Exists && !position.IsBlocked && !request.IsDryRun {
-		if err := s.config.Objects.RestoreVersion(ctx, address, row, request.Overwrites); err != nil {
-			return nil, err
-		}
-		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key, "version_id", row.FormatVersionID())
-	}
-	return &recoverypb.UndeleteResponse{IsSkipped: position.IsBlocked, VersionExists: position.Exists, IsCurrent: position.IsCurrent}, nil
 }
