@@ -15,7 +15,7 @@ Every failed write counted as the client's own disconnection.
 ## Fix
 
 A write that exceeds the deadline of the gateway is logged.
-The same tester found three inexact limits in the manual, which now has the right ones: the time until a stalled download ends, the bytes that a scope counts, and that peers relay no revocation.
+The same check found three inexact limits in the manual, which now has the right ones: the time until a stalled download ends, the bytes that a scope counts, and that peers relay no revocation.
 
 ## Test
 

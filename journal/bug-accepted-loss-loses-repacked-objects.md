@@ -17,7 +17,7 @@ The relocations were lost with the clients' writes, so the rows referred to dele
 If the [audit of a recovery](bug-old-recovery-point-refers-to-deleted-extents.md) finds dangling entries, it scans the later extents and repeats the relocations. A copy is
 recognized by its key, length and random checksum seed. The release is refused until then.
 
-A tester of the first attempt found two holes. It missed merged records, which most objects of 4 to 16 MiB have: their seed is now the sum of their sources' seeds, and identifies
+A review of the first attempt found two holes. It missed merged records, which most objects of 4 to 16 MiB have: their seed is now the sum of their sources' seeds, and identifies
 a run of locators. An ambiguous match is skipped. It also took an extent for intact if one stale file remained while a site was down: copies are now searched for such
 undecided extents too, and a warning remains if keys still refer to them.
 

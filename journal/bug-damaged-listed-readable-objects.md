@@ -7,7 +7,7 @@ By a model that tested drive faults on real processes.
 ## Symptom
 
 At a low repair rate its own reads timed out, and it listed those objects as unreadable. After the first fix it still did so
-if any slot of the group was offline, for example while a failed link hid other shards from the serving node. A later tester found that it listed
+if any slot of the group was offline, for example while a failed link hid other shards from the serving node. A later check found that it listed
 every object of an extent with too few online shards without a read, although a small one may lie on a drive that remains.
 
 ## Cause

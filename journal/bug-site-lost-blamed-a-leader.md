@@ -2,7 +2,7 @@
 
 ## Found
 
-By a model that followed up the leads of earlier testers.
+By a model that tested the open suspicions of earlier checks.
 
 ## Symptom
 

@@ -22,7 +22,7 @@ Everything ran on one machine. Models that had not written a fix read it and tri
 | All 243 mutations of `scripts/check-mutations` | `7023e3c` | 232 were detected, and four more in a repetition after failed builds. [Seven needed better tests](bug-tests-missed-mutations.md). |
 | Four histories with faults and power loss, with the independent checker | `d3089a4` to `5da21ed` | No violation in 232,459 requests |
 | The loss of every index directory under load, then `recover` and `undelete` | `8618c91` | Three recoveries passed. At `af44982`, one after an upgrade from 0.3.0 restored the right rows, and `undelete` missed three keys within its reported gaps. Two more such upgrades, at `3149fc6`, had no gap and missed none. |
-| The brief's three failures, with two checkers that share no code with `tristore check` | `5b6ccbd` | No violation in 367,020 requests, at a few hundred per second on a saturated machine. [One completion](bug-completion-ignored-lost-shards.md) was accepted below the durability rule in a separate test. |
+| The three promised failures, with two checkers that share no code with `tristore check` | `5b6ccbd` | No violation in 367,020 requests, at a few hundred per second on a saturated machine. [One completion](bug-completion-ignored-lost-shards.md) was accepted below the durability rule in a separate test. |
 | A rolling upgrade and a rollback from the 0.3.0 binary; data from the binaries of 0.1.0, 0.2.0 and 0.3.0; recovery points of 0.3.0 | `5b6ccbd` | No wrong answer in 103,676 requests. All 787 old entries matched, also after a recovery and without a site and a drive. |
 | The 21 scenarios of `-faults.full` | `5b6ccbd`, and `0c03a35` for the repetitions | 18 passed on a saturated machine. The two hot prefixes missed their rates there, with correct histories, and passed on the idle machine. One scenario put back copies instead of remounting, and passes with a rename. A later run of the undelete scenario timed out while syncs took seconds, and passed without the other load. |
 | Two random fault schedules, seeds 4001 and 4002 | `abfb5f0` | No violation in 905,529 operations |
