@@ -110,8 +110,26 @@ func TestOverloadOfADistantRangeEndsWithItsCause(t *testing.T) {
 	})
 }
 
-// The leader commits nothing for 6 s, and answers each attempt as one with a long queue does.
 func TestQueueInWhichAttemptsTimeOutIsRefused(t *testing.T) {
+	offerPutsThatTimeOut(t, 500, func(t *testing.T, report *admissionReport) {
+		if report.countRefusals() < 9*report.countCommits() {
+			t.Errorf("%d PUTs were refused and %d admitted, expected nine in ten to be refused", report.countRefusals(), report.countCommits())
+		}
+	})
+}
+
+// At 30 PUT/s no mutation waits for the window of its store, so only the attempts that time out show the overload.
+func TestQueueInWhichAttemptsTimeOutIsRefusedBeforeTheWindowFills(t *testing.T) {
+	offerPutsThatTimeOut(t, 30, func(t *testing.T, report *admissionReport) {
+		if 3*report.countRefusals() < report.countCommits() {
+			t.Errorf("%d PUTs were refused and %d admitted, expected one in four to be refused", report.countRefusals(), report.countCommits())
+		}
+	})
+}
+
+// offerPutsThatTimeOut offers rate PUT/s to a leader that commits nothing for 6 s, and answers each attempt as one with
+// a long queue does. checkReport gets the outcomes of the last second.
+func offerPutsThatTimeOut(t *testing.T, rate int, checkReport func(*testing.T, *admissionReport)) {
 	const settlingTime, duration = 5 * time.Second, time.Second
 	transports := map[uint32]*rpc.Transport{}
 	options := limitWrites(0, true)
@@ -135,8 +153,6 @@ func TestQueueInWhichAttemptsTimeOutIsRefused(t *testing.T) {
 			}
 			return response, nil
 		})
-		if report := f.offerAdmittedPuts(clients, nextName, 500, settlingTime, duration); report.countRefusals() < 9*report.countCommits() {
-			f.t.Errorf("%d PUTs were refused and %d admitted, expected nine in ten to be refused", report.countRefusals(), report.countCommits())
-		}
+		checkReport(f.t, f.offerAdmittedPuts(clients, nextName, rate, settlingTime, duration))
 	})
 }
