@@ -46,3 +46,23 @@ requests on an idle 32-core AMD EPYC virtual machine:
 | DeleteObjects, 1,000 keys | 72 ms |
 | UploadPart; UploadPartCopy, 8 MiB | 79 ms; 123 ms |
 | CreateBucket; DeleteBucket | 88 ms; 442 ms |
+
+## Cost of versioning
+
+This was measured before release 0.5.0.
+
+CPU time of all roles per PUT of the main job, at 2,400 PUT/s. Medians and ranges of five alternating runs of 57 processes on one
+32-core AMD EPYC virtual machine, with memory-backed files and an index that fits in memory:
+
+```sh
+go run ./test/measure cost -executable ./tristore -data-dir /dev/shm/cost -rate 800 -warm-up 5s -window 15s   # and with -versioning
+```
+
+| Bucket | CPU per PUT |
+| --- | --- |
+| Unversioned, in a build without the change log, checkpoints, versioning, deletion logs and erasure | 3,141 µs (3,119–4,823) |
+| Unversioned | 3,175 µs (3,141–3,311) |
+| Versioned | 3,442 µs (3,406–3,695) |
+
+With versioning, all nine index replicas look up the key's previous row, and not only the leader. The runs include no periodic
+checkpoint and no [rewrite for erasure](../docs/erasing.md#cost).

@@ -68,4 +68,24 @@
 // The leader of a range audits it against the extent table once per audit period, reports dangling entries by key,
 // and restores the quarantined extents that they refer to. It also aborts multipart uploads older than
 // abandoned_upload_age, and applies lifecycle rules. The range stores each completed pass.
+//
+// # Periods of the erasure
+//
+// The erasure cycle is 7/8 of what remains of erasure_period after two quarantines: 24.5 days by default, less
+// feed_retention if the cluster has ever had a feed. The shortest accepted period is extent_max_age + 3 x
+// epoch_interval + 4 x collection_interval + 2 x quarantine_period, where the last term is at least 10 s. It is also
+// at least three quarantines, and one minute. A cluster in which a store leads more than 200 ranges, with 70 ms
+// between sites, needs more.
+//
+// The status of an erasure has up to three rows for each placement group and node. A completed request is stored
+// until the next request or metadata recovery. Otherwise a restart lists locations again until they have been
+// examined, which in a large cluster can take 30 times collection_interval. So does a change of a placement group,
+// for its stray and moved files.
+//
+//   - Stray files also wait for the scrubber to trim what a drive wrote beyond the seal of an extent: about a minute,
+//     or 250 ms for each extent of the group if that is longer.
+//   - A removed or contradicted replica keeps its rows, and blocks the purge of its whole store. After a request, the
+//     store must also reach the leaders of all ranges, and the change log must have their earlier changes.
+//   - A store that was set aside needs verified quorums for all keys. Without a request, the node deletes it after 66
+//     hours, with the default settings.
 package gc
