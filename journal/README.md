@@ -467,4 +467,6 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Intermittent tests of 0.5.0](intermittent-tests-0.5.0.md)
 - [The change feed](change-feed.md)
+- [The fault harnesses, and their results before release 0.5.0](fault-evidence.md)
+- [The changes of 0.5.0 in detail](changes-0.5.0.md)
 - [Measurements that the manual of earlier releases quoted](manual-measurements.md)

@@ -1,6 +1,6 @@
 # The fault check on separate machines
 
-[durability.md](../docs/durability.md#separate-virtual-machines) has the method and the current results. The check was designed and run independently of the server code.
+[durability.md](fault-evidence.md#separate-virtual-machines) has the method and the current results. The check was designed and run independently of the server code.
 
 ## Release 0.3.0
 

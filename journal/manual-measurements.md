@@ -66,3 +66,25 @@ go run ./test/measure cost -executable ./tristore -data-dir /dev/shm/cost -rate 
 
 With versioning, all nine index replicas look up the key's previous row, and not only the leader. The runs include no periodic
 checkpoint and no [rewrite for erasure](../docs/erasing.md#cost).
+
+## Checking a history
+
+Reading and checking 10 million operations took 10 s on 4 cores of an AMD EPYC virtual machine (`go test ./internal/history -run '^$' -bench Check -cpu 4`).
+
+## Repacking with little memory
+
+With a `memory_limit` of 128 MiB, the repacker writes smaller stripes: a 54+42 extent of photos took 1.803 bytes per byte in place of 1.785, and a GET read 1.67 drives in place of 1.19.
+
+## Large clusters
+
+Release 0.5.0 did not repeat these.
+
+| Subject | What it showed |
+| --- | --- |
+| [Faults under load](scaling-0.3.0.md#faults) | No request failed when leaders, storage machines or a site did, and a power loss of all servers lost no acknowledged PUT. With 70 ms between sites, most PUTs were late. |
+| [A hot prefix](scaling-0.3.0.md#a-hot-prefix) | The index split within seconds of a step. More gateways make that slower. |
+| [1,000 servers, and a large index](scaling-0.3.0.md#size) | Of idle nodes, only control's leader needs more CPU in a larger cluster. A large cell takes more CPU per PUT than an empty one. |
+| [Two hours of churn](scaling-0.3.0.md#two-hours-of-churn) | Memory grows up to `memory_limit`, the WALs up to six memtables per store, and open tables up to a quarter of the descriptors. |
+| [Growth](scaling-0.3.0.md#growth) | Rebalancing evened out the drives without a failed request. Drain equally in all sites, because every site stores the same bytes. |
+| [Background work](scaling-0.3.0.md#background-work-at-25-billion-objects) | Repair and moves follow the rate of change. Passes over all of 25 billion objects would take hours. |
+| [Repacking](scaling-0.3.0.md#repacking) | Wide codes saved a third of the space, and a GET then needed about one drive read. |

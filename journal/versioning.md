@@ -94,7 +94,7 @@ The others are 60,000 new keys from 1,024 writers into one range, with `GOMAXPRO
 
 The limits were 3% for an unversioned bucket and 10% with versioning. The baseline is the same commit without the stores' observers,
 the expiry jobs and `logDeletion`, with `HasErasurePeriod` and `isBucketVersioned` false, and without GET's lookup of a delete marker.
-The command is in [the docs](../docs/versioning.md#cost). Each round ran the columns from left to right, in µs of CPU per PUT:
+The command is in [the docs](manual-measurements.md#cost-of-versioning). Each round ran the columns from left to right, in µs of CPU per PUT:
 
 | Round | Baseline: total (gateway, index, storage) | Versioned | Unversioned |
 | --- | --- | --- | --- |

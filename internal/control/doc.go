@@ -10,5 +10,8 @@
 //  4. No decision of the leader is unsafe if it is late or wrong: the state machine checks versions,
 //     and drives and index ranges enforce the fences.
 //
-// docs/operations.md describes the cluster time.
+// The cluster time is the median of the three sites' median clocks. If the clocks are up to a minute behind, it runs
+// 10% slower until they agree. It ignores larger steps of running clocks. Control records it every 2 s, and after a
+// restart of all nodes it continues from the later of that record and the clocks. No reset, step of more than a minute,
+// or outage of control of more than two minutes counts toward a period. docs/operations.md has the runbook.
 package control

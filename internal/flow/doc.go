@@ -18,7 +18,17 @@
 // has reached twice the target or 0.5 s more than it. A burst is no overload, and neither is a failover: their
 // backlogs shrink. The margin spares the steady queue of clients that each await their response. The delay of
 // writes is an estimate, so an acknowledged record must also have taken two thirds of that threshold. Each gateway
-// has one limiter for each resource; docs/flow-control.md lists them with their targets.
+// has one limiter for each resource, whose name is the label "resource" of its metrics:
+//
+//   - write_cpu and read_cpu measure the wait of a runnable goroutine. The first refuses all but GET and HEAD, with a
+//     target of 50 ms. The second refuses those, with 250 ms.
+//   - small_writes divides the unacknowledged bytes by the throughput of links and drives. It refuses uploads below
+//     1 MiB, with a target of 500 ms.
+//   - bulk_writes does the same for large records, and adds the delay of small ones. It refuses the other uploads,
+//     with a target of 1 s, and only while there are small uploads.
+//   - reads divides the awaited bytes by the read throughput. It refuses GETs of uncached bytes, with a target of 1 s.
+//   - index_range measures the wait for range_write_limit, and the part of the commit latency that a queue causes.
+//     It refuses the uploads and deletes of one range, with a target of 40 ms.
 //
 // Reads have the higher targets, so writes are refused first. A range gets 3 s in place of 0.5 s to split, unless
 // it is at its write limit and its leader reports that a split would not help.

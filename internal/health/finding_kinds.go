@@ -2,7 +2,7 @@ package health
 
 import "github.com/tristore/tristore/internal/admin/adminapi"
 
-// findingKind is a finding without affected components. docs/operations.md lists the IDs.
+// findingKind is a finding without affected components.
 type findingKind adminapi.Finding
 
 // allKinds is complete once the package is initialized.

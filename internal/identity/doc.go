@@ -8,5 +8,9 @@
 //  4. No cluster is created while a reachable node, or one of its directories, has been part of one.
 //  5. No cluster is created on directories that may be bare mount points, except once with a permit.
 //
-// "A foreign or unmounted directory" in docs/operations.md lists the cases.
+// A node whose directories belong to several clusters asks the other nodes which one it is in. While no node has a map
+// and no cluster has a majority, it waits, and logs the cluster of each directory. A new cluster is created only when
+// its nine control voters and more than half of its storage nodes answer.
+//
+// "A foreign or unmounted directory" in docs/operations.md has the runbook.
 package identity

@@ -74,5 +74,20 @@
 //   - Package: replication. Its own job: the multi-Raft host. Main subpackages: logstore (stored formats);
 //     election, proof and liveness (failure detection), all without I/O.
 //
-// docs/monitoring.md lists the log messages and the metrics.
+// docs/monitoring.md lists the main log messages and metrics.
+//
+// # Memory
+//
+// The Go runtime's soft limit is 85% of what remains of memory_limit after 28 MiB for the executable. These are the
+// shares of memory_limit:
+//
+//   - Gateway: 1/4 for object bytes that wait for the cluster, and 1/4 for those that wait for slow clients. 1/16
+//     each for listings being read, listings being sent, other responses, XML request bodies, the keys of
+//     DeleteObjects, and the cache of records.
+//   - Every node holds the bucket configurations. A gateway refuses to add more than 1/16 of what exceeds 96 MiB, at
+//     most 32 MiB, but does not count changes in progress.
+//   - Storage: 1/4, at most 256 MiB, for the repacker's stripes, and 1/16, at most 48 MiB, for each of its plans, of
+//     which there are two from 1 GiB on.
+//   - A reader of all slots of a damaged stripe takes up to 128 MiB.
+//   - Index: 1/8 for the block cache, and 1/32, at most 256 MiB, for each memtable. Control has 64 MiB and 8 MiB.
 package node

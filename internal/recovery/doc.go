@@ -57,4 +57,17 @@
 // Checkpoints that were written below cluster version 6 have no digests, and the upgrade requests new ones. From
 // the old ones, both commands infer the history that was served last from terms and times, and refuse --history.
 // If the log does not show it, each row gets its change with the highest position, and they warn.
+//
+// # Reports
+//
+// Undelete reports a gap for changes that are not archived after 14 s, an undecodable stripe of the log, a step of
+// the cluster time back to before the requested time, and a time before the oldest retained log. If a deleted key was
+// written after that time, an earlier gap is reported too, because it can hide the object that the key had.
+//
+// The sizes in the list of unindexed uploads include the 16 bytes per 16 KiB that encryption adds. An empty object or
+// part has no records and zero bytes, and a recent empty part is listed even if it was recovered.
+//
+// The selection of a history applies to both control and the index. There is nothing to select after the checkpoints
+// that follow a contradiction, for a range that did not change between the copies and the restore, and for undelete,
+// which follows the running leaders.
 package recovery

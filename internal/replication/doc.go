@@ -23,7 +23,7 @@
 //  5. Voters change only by same-site swaps in joint consensus, after the learners have caught up.
 //  6. A replica is deleted only on the evidence of a committed descriptor that has removed it.
 //
-// docs/replication.md lists the response to each fault.
+// docs/raft.md has what an operator must know about witnesses and restores.
 //
 // # Changes of voters
 //
@@ -212,4 +212,59 @@
 //
 // The damage test removes, truncates, corrupts and rolls back random subsets of a store's files, 100 for each
 // seed. The store must open without a gap in its rows, or start empty.
+//
+// # Responses to faults
+//
+//   - A leader's node dies, pauses or is cut off. Ranges with requests elect new leaders in about 0.25 s. Idle ranges
+//     and control do so after 1 s of silence, or after 0.4 s if its address refuses connections.
+//   - A leader's disk or link is slow. It hands off its groups that have requests once its latency has exceeded twice
+//     its peers' plus 60 ms for 0.5 s, and declines new ones until 5 s after that ends.
+//   - A leader stalls often, or its disk takes 10 ms more than twice its better peers'. The same, after about 0.5 s.
+//     It prefers an idle store of its site as the successor.
+//   - A group is offered more than it commits. The leader keeps less than a second of work in its log, and refuses
+//     the rest. After three failovers or hand-offs in 5 s, only a dead leader is replaced for 10 to 30 s.
+//   - The control leader has heard fewer voters than another voter for 3 s. It hands off its leadership to that
+//     voter.
+//   - An index leader has not reached control for 5 s, and another voter has. It hands off its leaderships, so that
+//     the change log continues.
+//   - A store was rolled back. Its witnesses contradict it, and it is moved to corrupt/ and starts empty. One
+//     undetected rollback per group at a time is tolerated too.
+//   - A store is empty. It has a new identity. Its replicas join as learners and replace the old ones.
+//   - A store belongs to another cluster, node or role. It fails alone and keeps its rows. Messages, descriptors and
+//     snapshots of another cluster are ignored.
+//   - Another directory is mounted over an open store. The store fails within 1 s, or when it next syncs, opens,
+//     creates or removes a file. It acknowledges no further sync.
+//   - A WAL of an open store is deleted, replaced, truncated or rolled back. The next sync finds that, and is not
+//     acknowledged. The store flushes its memtables, fails, and reopens with all its rows.
+//   - A table, MANIFEST or marker of an open store is deleted, replaced or truncated. The store checks 1,024 files a
+//     second, and fails. If it then lacks rows, it is moved to corrupt/ and starts empty.
+//   - A replica is told of its removal. It logs that and stops. It deletes its rows only when, for each of its keys,
+//     a quorum of the present voters report verified replicas. One suffices for a range that split off and still has
+//     this store as a member, because it then sends a snapshot. If their history conflicts with its own, it becomes
+//     contradicted.
+//   - A read, write, sync or compaction fails, or the directory is deleted. The store stops and acknowledges nothing
+//     more. The process continues, a spare takes the node's votes, and the store is reopened every 2 s.
+//   - The index drive hangs during a start. The node starts without its stores, after 10 s if it cannot read the
+//     directory, and otherwise after 1 minute for each. They count as failed until they open.
+//   - The process has no free file descriptor. A store that must open a file waits, and logs a warning. Neither it
+//     nor a data drive fails.
+//   - No sync completes for 2 minutes. The store fails, and a spare takes the node's votes. It reopens once the drive
+//     answers.
+//   - Compactions lag by 200 sublevels of Pebble's level 0. Writes stall until compactions catch up or the store
+//     fails.
+//   - Any files of a store are missing, truncated, corrupt or rolled back. If a checksum or the check of its
+//     completeness fails, the store is moved to corrupt/ and starts empty. If it lacks only its latest writes, that
+//     is a rollback.
+//   - An index or control replica's rows differ from the majority's. The consistency check, once per audit_period,
+//     marks it. It then serves nothing, also after a restart, until a snapshot has replaced its rows.
+//   - A replica lags by more than 64 MiB of log. It receives a snapshot. The install of one larger than 2 MiB flushes
+//     the store's memtable, while other groups continue to commit.
+//   - Less than the reserve is free: 2% of the drive, at least 256 MiB, at most a quarter. The store refuses
+//     snapshots and reports low space; deletes continue.
+//   - A virtual machine resumes from a snapshot of its memory. The witnesses that have heard it since refuse its
+//     messages. Its stores are moved to corrupt/ and start empty.
+//
+// Nothing cross-checks a few variables of a store: those of Raft, its clock, and the key span by which a leader
+// accepts an unconditional write. Its epoch floor and bucket state are checked against its map, which has a change
+// about a second later.
 package replication

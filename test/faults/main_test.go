@@ -1,7 +1,7 @@
 // Package faults tests clusters of real processes under load while nodes, links, drives and clocks fail.
 //
 // Every test records what its clients sent and received, reads all keys back, and checks the record
-// with package history. The build tag "processes" runs the short versions; docs/durability.md has the commands of the
+// with package history. The build tag "processes" runs the short versions; journal/fault-evidence.md has the commands of the
 // full-size ones.
 package faults
 

@@ -23,7 +23,7 @@ import (
 )
 
 // Three machines are down until their slots are replaced, and a site is destroyed before the rebuild reaches
-// the extent. Its objects then depend on the former drives, as in phase 3 of docs/durability.md.
+// the extent. Its objects then depend on the former drives, as in the phase "Seals" of journal/fault-evidence.md.
 func TestRemovalGuardCountsFormerDrives(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
