@@ -4,9 +4,9 @@
 // Every index replica checks an expiry against its own rows: the rules, the version's age, and the newer versions to
 // retain. A version that is overwritten, tagged or restored after a scan has read it does not expire in that scan.
 //
-// Each index node applies the rules to the ranges that it leads, four at a time. In one range it examines at most
-// 50,000 versions and expires at most 1,000 per second. A restart repeats only the unfinished ranges. Rules for
-// noncurrent versions and delete markers examine only the keys that have some.
+// Each index node applies the rules to the ranges that it leads, four at a time, and expires at most 1,000 versions
+// per second in each. A restart repeats only the unfinished ranges. Rules for noncurrent versions and delete markers
+// examine only the keys that have some.
 //
 // If a change of the rules or of versioning was stored but has not reached every range, a gateway tries to complete
 // it in each collection_interval. A gateway that cannot get the new rules from control omits x-amz-expiration.
