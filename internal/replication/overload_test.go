@@ -131,6 +131,23 @@ func TestPlannedTransfersDoNotDelayAFailover(t *testing.T) {
 	})
 }
 
+// A hold-down would delay the hand-off by about 10 s. Unlike a failover, a hand-off has no exception from it.
+func TestPlannedTransfersDoNotDelayAHandOff(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		var isSlow atomic.Bool
+		c.delayDisks(func(nodeID uint32) bool { return nodeID == 1 && isSlow.Load() })
+		for _, nodeID := range []uint32{2, 3, 4, 1} {
+			c.moveLeader(rootGroupID, nodeID)
+			c.writeFor(200 * time.Millisecond)
+		}
+		isSlow.Store(true)
+		c.writeFor(5 * time.Second)
+		if c.WaitForLeader(rootGroupID) == 1 {
+			t.Error("node 1 still leads 5 s after its disk became slow, expected a hand-off")
+		}
+	})
+}
+
 // Each leader's disk becomes slow as soon as it leads, and recovers once it has handed off.
 func TestHandOffsThatDoNotHelpAreHeldDown(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
