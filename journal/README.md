@@ -335,6 +335,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Checks of the fixes of 0.4.0](checks-0.4.0.md)
 - [Checks of the redesigns of 0.5.0](checks-0.5.0.md)
 - [CI that a busy machine cannot fail](ci-on-a-busy-machine.md)
+- [Mutations as data, and correctness tests by subject](test-layout.md)
 - [What needs the admin certificate](admin-certificate.md)
 - [Object Lock](object-lock.md)
 - [Small steps of the clocks ended a retention](bug-small-clock-steps-ended-retentions.md)
