@@ -48,15 +48,24 @@ func newKeysCommand(flags *adminFlags) *cobra.Command {
 
 func newRevokeKeyCommand(flags *adminFlags) *cobra.Command {
 	var createdSince time.Time
-	command := adminAction[adminapi.AccessKey]{
-		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
+	command := adminAction[adminapi.Revocation]{
+		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.Revocation, error) {
 			return adminapi.RevokeKey.Call(ctx, client, adminapi.KeyRequest{ID: arguments[0], CreatedSince: createdSince})
 		},
-		print: printKey,
+		print: printRevocation,
 	}.attach(flags, &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Revoke a key or a role permanently, with its sessions", Args: cobra.ExactArgs(1)})
 	command.Flags().TimeVar(&createdSince, "created-since", time.Time{}, []string{time.RFC3339},
-		"also revoke every key created since this `time`, such as 2027-01-08T09:30:00Z; needs the admin certificate")
+		"also revoke every key, role and destination that anyone created since this `time`, such as 2027-01-08T09:30:00Z; needs the admin certificate")
 	return command
+}
+
+func printRevocation(output io.Writer, revocation adminapi.Revocation) {
+	printKey(output, revocation.AccessKey)
+	newChangePrinter("also revoked")(output, adminapi.Change{Changed: revocation.FurtherKeys})
+	newChangePrinter("removed destination")(output, adminapi.Change{Changed: revocation.Destinations})
+	if len(revocation.Destinations) > 0 {
+		fmt.Fprintln(output, "Replication and notifications to those destinations have stopped. Add your own again with 'tristore admin destinations add'.")
+	}
 }
 
 func registerBypassFlag(command *cobra.Command, bypassesGovernance *bool) {
@@ -80,7 +89,7 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
-		Use: "create OWNER", Short: "Create a key for the buckets of an owner; the root key's owner is root", Args: cobra.ExactArgs(1),
+		Use: "create OWNER", Short: "Create a key for the buckets of an owner; OWNER is root for the buckets of s3-key.json", Args: cobra.ExactArgs(1),
 		Example: "  tristore admin keys create root --scope rw:photos/2027/ --scope r:photos",
 	})
 	command.Flags().BoolVar(&isAdmin, "admin", false, "also allow the admin API")

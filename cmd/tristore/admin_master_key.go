@@ -61,7 +61,7 @@ func generateMasterKey(command *cobra.Command, flags *adminFlags, isRotation boo
 	fmt.Fprintf(command.OutOrStdout(), `Wrote master key %v.
 
 %s
-Only then copy it to every gateway and control node. No restart is needed.
+Only then copy the file to every gateway and control node. No restart is needed.
 'tristore admin status' shows the key once all of them hold it.
 `, key.ID(), formatBackupWarning(path))
 	return nil
@@ -70,7 +70,7 @@ Only then copy it to every gateway and control node. No restart is needed.
 func formatBackupWarning(masterKeyPath string) string {
 	return fmt.Sprintf(`BACK UP %s NOW, in two places outside the cluster.
 If every copy of that file is lost, every object is lost: no recovery can decrypt it.
-Once the key is active, check each copy with 'tristore admin master-key verify FILE'.
+While the cluster runs, check each backup with 'tristore admin master-key verify FILE'.
 `, masterKeyPath)
 }
 
@@ -93,6 +93,9 @@ func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) err
 		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "active_id": activeID.String()})
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s holds the active master key %v.\n", path, activeID)
+	if key.ID() != activeID {
+		fmt.Fprintf(command.OutOrStdout(), "It also holds master key %v, which becomes active once every gateway and control node has it.\n", key.ID())
+	}
 	return nil
 }
 

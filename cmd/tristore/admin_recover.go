@@ -228,7 +228,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 		fmt.Fprintf(output, "  An earlier run restored it; the recovery point is %s or later.\n", report.IndexPoint.Format(time.RFC3339))
 	}
 	if report.UnindexedCount > 0 {
-		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.UnindexedListPath)
+		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, refused, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.UnindexedListPath)
 	}
 	for _, upload := range report.unindexed[:min(report.UnindexedCount, maxPrintedUnindexed)] {
 		fmt.Fprintf(output, "  %s %q, %s\n", upload.Bucket, upload.Key, formatBytes(upload.Bytes))

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -74,7 +75,9 @@ func newRevokeSessionsCommand(flags *adminFlags) *cobra.Command {
 			}
 			return adminapi.RevokeSessions.Call(ctx, client, request)
 		},
-		print: printKey,
+		print: func(output io.Writer, issuer adminapi.AccessKey) {
+			fmt.Fprintf(output, "Revoked the selected sessions of %s, which can still issue new ones.\n", escapeText(issuer.ID))
+		},
 	}.attach(flags, &cobra.Command{
 		Use: "revoke-sessions ACCESS_KEY|ROLE_ARN [SUBJECT]", Short: "End the present temporary credentials of a key or a role, or those of one subject", Args: cobra.RangeArgs(1, 2),
 	})

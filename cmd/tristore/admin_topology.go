@@ -73,7 +73,13 @@ func newMaintenanceCommand(flags *adminFlags) *cobra.Command {
 			request := adminapi.MaintenanceRequest{Targets: targets, Seconds: duration.Seconds()}
 			return client.StartMaintenance(ctx, request, func(step string) { fmt.Fprintln(command.ErrOrStderr(), escapeText(step)) })
 		},
-		print: newChangePrinter("set the maintenance period of"),
+		print: func(output io.Writer, change adminapi.Change) {
+			verb := "set"
+			if duration == 0 {
+				verb = "ended"
+			}
+			newChangePrinter(verb+" the maintenance period of")(output, change)
+		},
 	}.attach(flags, newTargetCommand(flags, "maintenance", "Defer the rebuilding of nodes that will be down for a while",
 		`Until the period ends, the nodes keep their slots and their votes. It applies to sites and nodes.
 

@@ -26,6 +26,8 @@ certificates.`,
 			if err != nil {
 				return err
 			}
+			_, err = os.Stat(cluster.RootKeyPath())
+			isNewCluster := err != nil
 			issuedNames, err := cluster.InitializeSecurity()
 			if err != nil {
 				return err
@@ -43,10 +45,12 @@ root-key.json too; to gateway and control nodes, master-key.json.
 Keep ca.key and admin.key off the nodes. Then run on each node:
 
   tristore server --config %[1]s --node NAME
-
-A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log
-for a file that permits the creation.
 `, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath(), s3KeyNotice)
+			notice := "The existing keys and certificates are unchanged."
+			if isNewCluster {
+				notice = "A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log\nfor a file that permits the creation."
+			}
+			fmt.Fprintf(command.OutOrStdout(), "\n%s\n", notice)
 			if _, err := os.Stat(cluster.MasterKeyPath()); err == nil {
 				fmt.Fprint(command.OutOrStdout(), "\n", formatBackupWarning(cluster.MasterKeyPath()))
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -77,9 +78,9 @@ func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (a
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) { return copyActiveKey(m, request.ID) })
 }
 
-func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.Revocation, error) {
 	if err := s.checkKeysKnown(); err != nil {
-		return adminapi.AccessKey{}, err
+		return adminapi.Revocation{}, err
 	}
 	if !request.CreatedSince.IsZero() {
 		return s.revokeKeysSince(ctx, request)
@@ -105,29 +106,53 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 		}
 		return nil, fmt.Errorf("%w: %s is the last administrator's key; rotate it first", errRefused, key.Id)
 	})
-	return describeKey(s.Control.Map().AccessKeys[request.ID]), s.confirmWithdrawal(ctx, err)
+	return adminapi.Revocation{AccessKey: describeKey(s.Control.Map().AccessKeys[request.ID])}, s.confirmWithdrawal(ctx, err)
 }
 
 // revokeKeysSince also acts if the map lacks the named key, because its holder may have revoked it and many others.
-func (s *Service) revokeKeysSince(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+func (s *Service) revokeKeysSince(ctx context.Context, request adminapi.KeyRequest) (adminapi.Revocation, error) {
 	if err := requireCertificate(ctx, true, "revoking keys by their creation time"); err != nil {
-		return adminapi.AccessKey{}, err
+		return adminapi.Revocation{}, err
 	}
 	m, err := s.Control.RefreshMap(ctx)
 	if err != nil {
-		return adminapi.AccessKey{}, err
+		return adminapi.Revocation{}, err
 	}
 	if !m.Supports(release.BulkRevocation) {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: created_since needs cluster version %d, and the cluster is at %d", errRefused, release.BulkRevocation, m.ClusterVersion())
+		return adminapi.Revocation{}, fmt.Errorf("%w: created_since needs cluster version %d, and the cluster is at %d", errRefused, release.BulkRevocation, m.ClusterVersion())
 	}
 	key := m.AccessKeys[request.ID] // An unknown ID may be a misplaced secret, so it stays out of the log of control.
 	if err := s.confirmWithdrawal(ctx, s.Control.RevokeKeys(ctx, key.GetId(), request.CreatedSince)); err != nil {
-		return adminapi.AccessKey{}, err
+		return adminapi.Revocation{}, err
 	}
+	revocation := listFurtherRevocations(m, s.Control.Map(), request)
 	if key == nil {
-		return adminapi.AccessKey{}, fmt.Errorf("the keys created since %s are revoked, but the named access key was %w", request.CreatedSince.Format(time.RFC3339), errNotFound)
+		return adminapi.Revocation{}, fmt.Errorf("the keys %q and the destinations %q, created since %s, are revoked, but the named access key was %w",
+			revocation.FurtherKeys, revocation.Destinations, request.CreatedSince.Format(time.RFC3339), errNotFound)
 	}
-	return describeKey(state.CopyAsRevoked(key)), nil
+	revocation.AccessKey = describeKey(state.CopyAsRevoked(key))
+	return revocation, nil
+}
+
+// listFurtherRevocations compares the maps from before and after request. The later one alone is not sufficient,
+// because it keeps a limited number of revoked keys.
+func listFurtherRevocations(before, after *cluster.Map, request adminapi.KeyRequest) (revocation adminapi.Revocation) {
+	rows := maps.Clone(before.AccessKeys)
+	for id, row := range after.AccessKeys {
+		if rows[id] == nil && row.Revoked { // It was created during the request.
+			rows[id] = &clusterpb.AccessKey{CreatedMs: row.CreatedMs, Destination: row.Destination}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(rows)) {
+		switch row := rows[id]; {
+		case row.Revoked || id == request.ID || row.CreatedMs < request.CreatedSince.UnixMilli():
+		case row.Destination != nil:
+			revocation.Destinations = append(revocation.Destinations, row.Destination.Name)
+		default:
+			revocation.FurtherKeys = append(revocation.FurtherKeys, id)
+		}
+	}
+	return revocation
 }
 
 func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {

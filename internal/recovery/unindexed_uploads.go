@@ -105,6 +105,8 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 	if entries, err = c.resolveNames(ctx, extentReader, row, entries); err != nil {
 		return nil, err
 	}
+	// No client uploads the objects of the system bucket, and the jobs replace theirs continually.
+	entries = slices.DeleteFunc(entries, func(entry format.RecordEntry) bool { return entry.BucketID == cluster.SystemBucketID })
 	var keys []index.Key
 	for _, entry := range entries {
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})

@@ -50,6 +50,32 @@ func TestPartialRecoveryResetsTheFeed(t *testing.T) {
 	}
 }
 
+func TestRecoveryListsNoUploadOfTheSystemBucket(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRules(bucketName, f.startReceiver("all").formatRule("s3:*", ""))
+		for range 3 { // The jobs replace their checkpoints after each event.
+			f.putKeys("overwritten")
+			time.Sleep(15 * time.Second)
+		}
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		report, err := client.Recover(t.Context())
+		requireNoError(t, err)
+		uploads, _, err := client.ListUnindexed(t.Context(), report.IndexPoint)
+		requireNoError(t, err)
+		if len(uploads) == 0 {
+			t.Error("no upload is listed, expected the overwritten ones")
+		}
+		for _, upload := range uploads {
+			if upload.Bucket != bucketName {
+				t.Errorf("%s/%s is listed, expected only bucket %s", upload.Bucket, upload.Key, bucketName)
+			}
+		}
+	})
+}
+
 func TestFeedsAndNewSettingsWaitForTheLastNodeOfAnUpgrade(t *testing.T) {
 	newestVersion := release.Release040
 	options := testcluster.Options{ModifyEnvironment: func(_ int, environment *node.Environment) {

@@ -33,3 +33,29 @@ func TestRevocationByCreationTimeMissesNoConcurrentKey(t *testing.T) {
 		}
 	})
 }
+
+func TestRevocationByCreationTimeListsWhatItRemoved(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		createKeyAndDestination := func(name string) string {
+			_, err := callWithCertificate(f, adminapi.AddDestination, adminapi.Destination{Name: name, WebhookURL: "http://worker/events"})
+			f.requireNoError(err)
+			key, err := callWithCertificate(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Unrestricted: true})
+			f.requireNoError(err)
+			return key.ID
+		}
+		createKeyAndDestination("earlier")
+		time.Sleep(time.Minute)
+		createdSince := time.Now().Add(-30 * time.Second)
+		namedKey, furtherKey := createKeyAndDestination("first"), createKeyAndDestination("second")
+		request := adminapi.KeyRequest{ID: namedKey, CreatedSince: createdSince}
+		revocation, err := callWithCertificate(f, adminapi.RevokeKey, request)
+		f.requireNoError(err)
+		if revocation.ID != namedKey || !slices.Equal(revocation.FurtherKeys, []string{furtherKey}) || !slices.Equal(revocation.Destinations, []string{"first", "second"}) {
+			t.Errorf("the revocation is %+v, expected key %s, further key %s and the destinations first and second", revocation, namedKey, furtherKey)
+		}
+		repeated, err := callWithCertificate(f, adminapi.RevokeKey, request)
+		if err != nil || len(repeated.FurtherKeys)+len(repeated.Destinations) > 0 {
+			t.Errorf("the repeated revocation is %+v with error %v, expected no further key and no destination", repeated, err)
+		}
+	})
+}

@@ -132,7 +132,7 @@ func TestSessionReachesOnlyItsSubjectsKeys(t *testing.T) {
 func TestSessionsEndWithTheirIssuersRights(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, c client) {
 		const annKey, bobKey = "2027/01/10/ann/a.jpg", "2027/01/10/bob/a.jpg"
-		requireSuccess := func(_ adminapi.AccessKey, err error) {
+		requireSuccess := func(_ any, err error) {
 			t.Helper()
 			if err != nil {
 				t.Fatal(err)

@@ -29,6 +29,9 @@ type rotatedKeyList struct {
 	rootKeyWriteTime time.Time
 }
 
+// revokeKey decodes only the revoked key of the response.
+var revokeKey = adminapi.Endpoint[adminapi.KeyRequest, adminapi.AccessKey](adminapi.RevokeKey)
+
 func (s *simulation) changeKey(endpoint adminapi.Endpoint[adminapi.KeyRequest, adminapi.AccessKey], keyID string) (adminapi.AccessKey, history.Operation) {
 	ctx, cancel := newCheckContext()
 	defer cancel()
@@ -57,7 +60,7 @@ func (s *simulation) copyRootKey() *rotatedKey {
 
 func (s *simulation) rotateAccessKey(random *rand.Rand) {
 	if key := s.copyRootKey(); key != nil && random.IntN(2) == 0 {
-		_, key.revocation = s.changeKey(adminapi.RevokeKey, key.ID)
+		_, key.revocation = s.changeKey(revokeKey, key.ID)
 	}
 }
 
@@ -122,7 +125,7 @@ func (s *simulation) deleteBucketBeforeRevocations() (undeleteBucket func()) {
 	for range revocationCount {
 		revocations.Go(func() error {
 			key, _ := s.changeKey(adminapi.RotateKey, s.cluster.RootKey.AccessKey)
-			s.changeKey(adminapi.RevokeKey, key.ID)
+			s.changeKey(revokeKey, key.ID)
 			return nil
 		})
 	}

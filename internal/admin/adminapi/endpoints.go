@@ -65,7 +65,7 @@ var (
 	ListKeys  = Endpoint[Empty, KeyList]{http.MethodGet, "keys", notAudited}
 	CreateKey = Endpoint[AccessKey, AccessKey]{http.MethodPost, "keys", audited}
 	RotateKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/rotate", audited}
-	RevokeKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/revoke", audited}
+	RevokeKey = Endpoint[KeyRequest, Revocation]{http.MethodPost, "keys/revoke", audited}
 	ScopeKey  = Endpoint[ScopeRequest, AccessKey]{http.MethodPost, "keys/scope", audited}
 
 	PutRole        = Endpoint[RoleRequest, AccessKey]{http.MethodPost, "roles", audited}

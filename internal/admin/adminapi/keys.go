@@ -101,9 +101,17 @@ func (s *Scope) UnmarshalJSON(data []byte) error {
 // KeyRequest names an access key.
 type KeyRequest struct {
 	ID string `json:"access_key"`
-	// CreatedSince makes RevokeKey also revoke every key that was created at or after this time, even
-	// the last administrator's. It needs the admin certificate.
+	// CreatedSince makes RevokeKey also revoke every key, role and destination that was created at or after
+	// this time, even the last administrator's key. It needs the admin certificate.
 	CreatedSince time.Time `json:"created_since,omitzero"`
+}
+
+// Revocation describes a revoked key, and what KeyRequest.CreatedSince removed with it.
+type Revocation struct {
+	AccessKey
+	// FurtherKeys has the IDs of keys and roles.
+	FurtherKeys  []string `json:"further_keys,omitempty"`
+	Destinations []string `json:"destinations,omitempty"`
 }
 
 // ScopeRequest replaces the restriction of an access key. It has one of Scopes, Policy and Unrestricted.

@@ -94,6 +94,12 @@ func (c *Client) summarizeFailures(ctx context.Context, failures []error) error 
 	default:
 		remedy = fmt.Sprintf("Only if fewer than %d replicas survive, see 'tristore admin recover --help'", quorumSize)
 	}
-	return fmt.Errorf("%w: %d of %d nodes answer, and %d of them hold a replica of control %v. Start the other control nodes. %s",
+	if otherCount > 0 || len(failures) < placement.VoterCount {
+		remedy = "Start the other control nodes. " + remedy
+	}
+	if len(voterNames) == 0 {
+		remedy += ". If the cluster is new, the logs of the control nodes say what its creation waits for"
+	}
+	return fmt.Errorf("%w: %d of %d nodes answer, and %d of them hold a replica of control %v. %s",
 		ErrNoQuorum, len(failures)-otherCount, len(failures), len(voterNames), voterNames, remedy)
 }

@@ -39,7 +39,8 @@ func TestKeyChangeAppliesToARequestInProgress(t *testing.T) {
 		f.PutVersions("key", "content")
 		for name, changeKey := range map[string]func(id string) (adminapi.AccessKey, error){
 			"revocation": func(id string) (adminapi.AccessKey, error) {
-				return fixture.CallAdmin(f, 0, adminapi.RevokeKey, adminapi.KeyRequest{ID: id})
+				revocation, err := fixture.CallAdmin(f, 0, adminapi.RevokeKey, adminapi.KeyRequest{ID: id})
+				return revocation.AccessKey, err
 			},
 			"narrower scope": func(id string) (adminapi.AccessKey, error) {
 				return fixture.CallAdmin(f, 0, adminapi.ScopeKey, adminapi.ScopeRequest{ID: id, Scopes: []adminapi.Scope{{Bucket: testcluster.Bucket, Read: true}}})
