@@ -352,3 +352,12 @@ An erasure at `882d4722`, without a master key so that `grep` sees the system bu
 A repetition of 710023 on the saturated cores ended the same way, at virtual second 26 instead of 135. No dump had a goroutine waiting for a mutex, and all four seeds passed once they had more CPU, so starvation is the likely cause.
 Of the scenarios with `-faults.full`, 15 finished at `6355fd9d`, with the replication's fix, and 14 passed. `TestRollingRestartFailsNoRequestOnOtherGateways` **failed**: 8 of 191,189 requests
 got `SlowDown` with `storage_overloaded`, at 2,000 PUT/s on cores shared with another scenario, a history and the schedules. Its history was correct. It needs a run on an idle machine.
+
+## The test of two repackers depended on the placement
+
+`TestErasureCoversTheNameTablesOfTwoRepackers/repack.before_relocate` failed in 3 of 7 traced runs. It pauses a repacker's goroutine, and isolates its node for a minute so that another node takes the lease.
+An output needs every drive of its group. In the failed runs no node got a batch during that minute. The paused node renewed its lease within 1.1 s of the heal, and then every 5 s for ten minutes.
+In eight further runs, the four with one group that had no drive of that node relocated during the isolation, and the four without such a group did not.
+
+The product is right: a stopped process renews nothing, and every step of a rewrite has a timeout, which the test's hook ignores. The test now also pauses the renewals, at the point `gc.before_renewal`,
+until the second repacker has relocated. Its other steps and its assertions are the same, and those eight runs passed. `TestRecoveryFindsTheCopiesOfTwoRepackers` has the same steps, and the same change. The two tests then passed 40 and 10 times under load.

@@ -31,6 +31,9 @@ const (
 // PointBeforeSearch precedes a scan of the whole index. Only an unrecoverable extent leads to it.
 const PointBeforeSearch fault.Point = "gc.before_search"
 
+// PointBeforeRenewal precedes each renewal of the lease of a rewrite.
+const PointBeforeRenewal fault.Point = "gc.before_renewal"
+
 // FaultPoints lists the points that the collection of readable extents reaches.
 var FaultPoints = []fault.Point{
 	PointAfterFloor, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,

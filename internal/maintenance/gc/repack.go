@@ -91,6 +91,7 @@ func (r *repacker) startRenewals(ctx context.Context, batch *controlpb.RewriteLe
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
 		for timing.Sleep(ctx, rewrite.ComputeRenewalInterval(r.Source.Map().Settings())) {
+			r.config.Hook.Reach(PointBeforeRenewal)
 			if _, err := r.callQueue(ctx, request); err != nil {
 				r.Logger.Debug("the lease of a rewrite was not renewed", "error", err)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -25,7 +26,24 @@ type pauseRequest struct {
 	resumed     chan struct{}
 }
 
-type pauseHook struct{ request atomic.Pointer[pauseRequest] }
+// renewalPause blocks the lease renewals of the repacker of one node.
+type renewalPause struct {
+	nodeIndex int
+	resumed   chan struct{}
+}
+
+type pauseHook struct {
+	request  atomic.Pointer[pauseRequest]
+	renewals atomic.Pointer[renewalPause]
+}
+
+// pauseRenewals keeps a paused repacker from regaining its lease. If every placement group has a drive of that node,
+// a second repacker can start only after the node's isolation has ended.
+func (h *pauseHook) pauseRenewals(nodeIndex int) (resumeRenewals func()) {
+	pause := &renewalPause{nodeIndex, make(chan struct{})}
+	h.renewals.Store(pause)
+	return func() { close(pause.resumed) }
+}
 
 func (h *pauseHook) requestPause(point fault.Point) *pauseRequest {
 	request := &pauseRequest{point, make(chan int, 1), make(chan struct{})}
@@ -34,12 +52,18 @@ func (h *pauseHook) requestPause(point fault.Point) *pauseRequest {
 }
 
 func (h *pauseHook) handlePoint(ctx context.Context, nodeIndex int, point fault.Point) {
-	if request := h.request.Load(); request != nil && request.point == point && h.request.CompareAndSwap(request, nil) {
+	var resumed chan struct{}
+	if pause := h.renewals.Load(); pause != nil && point == gc.PointBeforeRenewal && nodeIndex == pause.nodeIndex {
+		resumed = pause.resumed
+	} else if request := h.request.Load(); request != nil && request.point == point && h.request.CompareAndSwap(request, nil) {
 		request.nodeIndexes <- nodeIndex
-		select {
-		case <-request.resumed:
-		case <-ctx.Done():
-		}
+		resumed = request.resumed
+	} else {
+		return
+	}
+	select {
+	case <-resumed:
+	case <-ctx.Done():
 	}
 }
 
@@ -129,8 +153,11 @@ func TestErasureCoversTheNameTablesOfTwoRepackers(t *testing.T) {
 				f.putPhotos(99, 20_000)
 				inputID := f.GetExtentID(erasedPhotoKey)
 				f.changeSetting("repack_age", "1s")
-				f.expireLeases(<-pause.nodeIndexes)
+				repackerIndex := <-pause.nodeIndexes
+				resumeRenewals := hook.pauseRenewals(repackerIndex)
+				f.expireLeases(repackerIndex)
 				f.waitForRelocation(inputID)
+				resumeRenewals()
 				f.deleteErasedObjects()
 				f.startErasure()
 				time.Sleep(10 * time.Second)
@@ -260,8 +287,10 @@ func TestRecoveryFindsTheCopiesOfTwoRepackers(t *testing.T) {
 		f.changeSetting("repack_age", "1s")
 		firstIndex := <-first.nodeIndexes
 		second := hook.requestPause(repack.PointAfterRelocate)
+		resumeRenewals := hook.pauseRenewals(firstIndex)
 		f.expireLeases(firstIndex)
 		<-second.nodeIndexes
+		resumeRenewals()
 		f.changeSetting("repack_age", "24h")
 		close(first.resumed)
 		time.Sleep(10 * time.Second)
