@@ -30,8 +30,10 @@ type ClientConfig struct {
 	IsSiteSilent func(site int) bool
 	// FindTimeEpoch, if set, returns the time epoch of a cluster time that this process has read.
 	FindTimeEpoch func(timeMs int64) uint64
-	Registerer    prometheus.Registerer
-	FaultHook     fault.Hook
+	// ReadMaxMeasuredMs, if set, returns a value that the measured time has not passed, or zero.
+	ReadMaxMeasuredMs func() int64
+	Registerer        prometheus.Registerer
+	FaultHook         fault.Hook
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
 }

@@ -29,10 +29,17 @@ func (c *Client) SetLegalHold(ctx context.Context, key Key, epoch uint64, select
 // Every version gets the clock offset, because only the range knows whether the bucket has a default retention.
 func (c *Client) addLockArguments(mutation *indexpb.Mutation, object *indexpb.Object) {
 	if m := c.config.Source.Map(); m.Supports(release.ObjectLock) {
-		mutation.ClockOffsetMs = m.Header.ClockHistory.BoundOffsetMs(object.ModifiedMs)
+		mutation.ClockOffsetMs = m.Header.ClockHistory.BoundOffsetMs(object.ModifiedMs, c.readMaxMeasuredMs())
 	}
 	if object.Lock != nil {
 		mutation.Arguments = cmp.Or(mutation.Arguments, new(indexpb.Arguments))
 		mutation.Arguments.Lock, object.Lock = object.Lock, nil
 	}
+}
+
+func (c *Client) readMaxMeasuredMs() int64 {
+	if c.config.ReadMaxMeasuredMs == nil {
+		return 0
+	}
+	return c.config.ReadMaxMeasuredMs()
 }

@@ -223,7 +223,7 @@ func (n *Node) startClients() (err error) {
 	n.Index = index.NewClient(index.ClientConfig{
 		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
-		IsSiteSilent: n.peers.IsSiteSilent, FindTimeEpoch: n.Control.FindTimeEpoch,
+		IsSiteSilent: n.peers.IsSiteSilent, FindTimeEpoch: n.Control.FindTimeEpoch, ReadMaxMeasuredMs: n.Control.ReadMaxMeasuredMs,
 	})
 	n.addCloser(n.Index.Close)
 	return nil

@@ -215,7 +215,7 @@ func (n *Node) startGateway() error {
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
-		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
+		Now: n.Control.Now, ReadMaxMeasuredMs: n.Control.ReadMaxMeasuredMs, Logger: n.logger, Registerer: n.registry,
 		ConfirmArchive: n.Control.ConfirmArchive, IdentityClient: destination.NewHTTPClient(n.environment.DialExternal),
 	}
 	if n.cluster.S3.Domain != "" {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/release"
@@ -17,7 +18,7 @@ import (
 const (
 	timeConfirmationTimeout = 2 * time.Second
 	// maxRetentionWait is how long a request after a retention's date waits for the rest of its period.
-	maxRetentionWait = 250 * time.Millisecond
+	maxRetentionWait = clusterpb.RetentionMargin + 250*time.Millisecond
 	// minRetentionWait bounds the rate of requests to control.
 	minRetentionWait = 20 * time.Millisecond
 )

@@ -43,18 +43,19 @@ type handler struct {
 	readCPU, writeCPU *flow.CPULimiter
 	recorder          *trace.Recorder
 
-	checkAuthority  func() error
-	isTimeKnown     func() bool
-	listSiteTimes   func() []time.Time
-	verifier        sigv4.Verifier
-	corsCache       corsCache
-	keyPolicies     policyCache[clusterpb.AccessKey]
-	bucketPolicies  policyCache[clusterpb.BucketAccess]
-	sessionPolicies sessionPolicyCache
-	identities      session.IdentityVerifier
-	confirmArchive  func(context.Context) error
-	memory          documentMemory
-	lastRequestID   atomic.Uint64
+	checkAuthority    func() error
+	isTimeKnown       func() bool
+	listSiteTimes     func() []time.Time
+	readMaxMeasuredMs func() int64
+	verifier          sigv4.Verifier
+	corsCache         corsCache
+	keyPolicies       policyCache[clusterpb.AccessKey]
+	bucketPolicies    policyCache[clusterpb.BucketAccess]
+	sessionPolicies   sessionPolicyCache
+	identities        session.IdentityVerifier
+	confirmArchive    func(context.Context) error
+	memory            documentMemory
+	lastRequestID     atomic.Uint64
 
 	lastConfigurationFailure atomic.Pointer[time.Time] // See findConfiguredBucket.
 }
@@ -85,6 +86,9 @@ func newHandler(options Options) *handler {
 	h.replicator, h.inventories = options.Replicator, options.Inventories
 	if h.now == nil {
 		h.now = time.Now
+	}
+	if h.readMaxMeasuredMs = options.ReadMaxMeasuredMs; h.readMaxMeasuredMs == nil {
+		h.readMaxMeasuredMs = func() int64 { return 0 }
 	}
 	h.lastRequestID.Store(rand.Uint64())
 	return h

@@ -66,7 +66,7 @@ func (r *request) parseRetention(modeText, dateText string, errMalformed *apiErr
 	if !until.After(now) {
 		return nil, errInvalidArgument.withMessage("The retain-until date is %s, expected a time after %s.", until.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	return indexpb.NewRetention(mode, until, now, r.source.Map().Header.ClockHistory), nil
+	return indexpb.NewRetention(mode, until, now, r.source.Map().Header.ClockHistory, r.readMaxMeasuredMs()), nil
 }
 
 // parseLockHeaders returns the lock that header requests for a new version, or nil.

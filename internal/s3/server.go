@@ -60,9 +60,11 @@ type Options struct {
 	// ListSiteTimes is required with IsTimeKnown. It returns the clocks of the sites, in ascending order, while they disagree.
 	ListSiteTimes func() []time.Time
 	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Now func() time.Time
+	// ReadMaxMeasuredMs, if set, returns a value that the measured time has not passed, or zero.
+	ReadMaxMeasuredMs func() int64
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
 }

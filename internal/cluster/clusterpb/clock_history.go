@@ -8,6 +8,9 @@ import (
 const (
 	// MaxUnrecordedTime is how far the elapsed time is trusted beyond ClockHistory.ElapsedMs.
 	MaxUnrecordedTime = 2 * time.Minute
+	// RetentionMargin is added to the period of every retention. It covers a jump of the control leader's monotonic clock
+	// that is too short to detect, and the age of the history in a gateway that has no measured time of its own yet.
+	RetentionMargin   = 2 * time.Second
 	maxClockStepCount = 32
 )
 
@@ -47,12 +50,18 @@ func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
 	return time.UnixMilli(h.computeElapsedMs(now) + offsetMs)
 }
 
-// BoundOffsetMs returns at most the difference between timeMs, a recent cluster time, and the measured time.
-// Unlike MeasuredOffsetMs, it is also valid if h has a step forward that timeMs precedes, or lacks a step back.
-func (h *ClockHistory) BoundOffsetMs(timeMs int64) int64 {
-	// The step is lagMs plus the unknown age of h. The second term covers that age, unless it exceeds half of the step.
+// BoundOffsetMs returns the value to subtract from a retention's date to get its end in measured time: at most timeMs minus
+// the measured time, less RetentionMargin. timeMs is a recent cluster time. The measured time has not passed maxMeasuredMs,
+// which was read after timeMs, or is zero if unknown.
+func (h *ClockHistory) BoundOffsetMs(timeMs, maxMeasuredMs int64) int64 {
+	// If h has a step forward that timeMs precedes, the step is lagMs plus the unknown age of h.
+	// The second term covers that age, unless it exceeds half of the step.
 	lagMs := max(h.GetMeasuredMs()+h.GetMeasuredOffsetMs()-timeMs, 0)
-	return h.GetMeasuredOffsetMs() - lagMs - min(lagMs, MaxUnrecordedTime.Milliseconds())
+	offsetMs := h.GetMeasuredOffsetMs() - lagMs - min(lagMs, MaxUnrecordedTime.Milliseconds())
+	if maxMeasuredMs != 0 {
+		offsetMs = min(offsetMs, timeMs-maxMeasuredMs)
+	}
+	return offsetMs - RetentionMargin.Milliseconds()
 }
 
 // computeElapsedMs returns the elapsed time at now. A step that h lacks can make now too high.

@@ -35,14 +35,22 @@ func TestStepsEndNoPeriodEarlyAndDelayNoneForever(t *testing.T) {
 	}
 }
 
-// The history was recorded 600 ms ago, after a step of 50 s.
+// The history was recorded ageMs ago, after a step of stepMs. The offset was zero before the step.
 func TestOffsetBoundHoldsForATimeThatPrecedesTheRecordedStep(t *testing.T) {
-	const recordedMs, ageMs, stepMs = 1_000_000, 600, 50_000
-	history := &ClockHistory{MeasuredMs: recordedMs, MeasuredOffsetMs: stepMs}
-	if offsetMs := history.BoundOffsetMs(recordedMs + ageMs); offsetMs > 0 || offsetMs < -stepMs {
-		t.Errorf("the bound for the time before the step is %d ms, expected from %d to 0 ms", offsetMs, -stepMs)
-	}
-	if offsetMs := history.BoundOffsetMs(recordedMs + ageMs + stepMs); offsetMs != stepMs {
-		t.Errorf("the bound for the time after the step is %d ms, expected %d ms", offsetMs, stepMs)
+	const recordedMs = 1_000_000
+	marginMs := RetentionMargin.Milliseconds()
+	for _, stepMs := range []int64{300, 1000, 2000, 4000, 50_000} {
+		for _, ageMs := range []int64{0, 600, 2000, 30_000} {
+			history, measuredMs := &ClockHistory{MeasuredMs: recordedMs, MeasuredOffsetMs: stepMs}, recordedMs+ageMs
+			if offsetMs := history.BoundOffsetMs(measuredMs, measuredMs) + marginMs; offsetMs > 0 || offsetMs < -stepMs {
+				t.Errorf("step %d ms, age %d ms: the bound before the step is %d ms, expected from %d to 0 ms", stepMs, ageMs, offsetMs, -stepMs)
+			}
+			if offsetMs := history.BoundOffsetMs(measuredMs, 0); offsetMs > 0 && ageMs <= max(marginMs, stepMs/2) {
+				t.Errorf("step %d ms, age %d ms: the bound without a measured time is %d ms, expected at most 0 ms", stepMs, ageMs, offsetMs)
+			}
+			if offsetMs := history.BoundOffsetMs(measuredMs+stepMs, measuredMs) + marginMs; offsetMs != stepMs {
+				t.Errorf("step %d ms, age %d ms: the bound after the step is %d ms, expected the step", stepMs, ageMs, offsetMs)
+			}
+		}
 	}
 }

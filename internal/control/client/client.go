@@ -86,6 +86,8 @@ type Client struct {
 	siteTimes atomic.Pointer[siteTimes]
 	// measuredOriginNs is the leader's last measured time minus the boot clock at its arrival, or zero.
 	measuredOriginNs atomic.Int64
+	// maxMeasuredClock carries an upper bound of the measured time. It uses the monotonic clock, so that it jumps together with clock.
+	maxMeasuredClock *control.Clock
 	// needsMapSource is set from the timeout of a call to the leader, until a response shows that the map is current.
 	needsMapSource atomic.Bool
 	// bootTimeNs is the wall clock minus the boot clock, as of the last agreement with the cluster time.
@@ -144,21 +146,22 @@ func New(config Config) (*Client, error) {
 		config.BootClock = func() time.Duration { return time.Since(startTime) }
 	}
 	client := &Client{
-		clock:          control.NewClock(config.WallClock),
-		config:         config,
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		seeds:          make(map[uint32]*clusterpb.Node, len(config.Seeds)),
-		requestOrigin:  rand.Uint64(),
-		heartbeatWake:  make(chan struct{}, 1),
-		hintFlushToken: make(chan struct{}, 1),
-		refreshWake:    make(chan struct{}, 1),
-		mapSources:     make(chan uint32, 1),
-		discoveryToken: make(chan struct{}, 1),
-		mapChanged:     make(chan struct{}),
-		hintAddresses:  map[uint32]string{},
-		heartbeatError: errNoHeartbeat,
-		garbageBytes:   map[uint64]uint64{},
-		damagedSlots:   map[uint64]erasure.SlotSet{},
+		clock:            control.NewClock(config.WallClock),
+		maxMeasuredClock: control.NewClock(nil),
+		config:           config,
+		logger:           cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		seeds:            make(map[uint32]*clusterpb.Node, len(config.Seeds)),
+		requestOrigin:    rand.Uint64(),
+		heartbeatWake:    make(chan struct{}, 1),
+		hintFlushToken:   make(chan struct{}, 1),
+		refreshWake:      make(chan struct{}, 1),
+		mapSources:       make(chan uint32, 1),
+		discoveryToken:   make(chan struct{}, 1),
+		mapChanged:       make(chan struct{}),
+		hintAddresses:    map[uint32]string{},
+		heartbeatError:   errNoHeartbeat,
+		garbageBytes:     map[uint64]uint64{},
+		damagedSlots:     map[uint64]erasure.SlotSet{},
 	}
 	for _, seed := range config.Seeds {
 		client.seeds[seed.Id] = seed

@@ -55,6 +55,11 @@ func (c *Client) ReadConfirmedTime(ctx context.Context) (timeMs, measuredMs int6
 	return timeMs, record.MeasuredMs - (record.TimeMs - timeMs), err
 }
 
+// ReadMaxMeasuredMs returns a value that the measured time has not passed, or zero if no leader has sent that time.
+func (c *Client) ReadMaxMeasuredMs() int64 {
+	return (time.Duration(c.maxMeasuredClock.ReadNs()) + time.Millisecond - 1).Milliseconds() // Rounded up.
+}
+
 // siteTimes holds the clocks of sites that disagree.
 type siteTimes struct {
 	timesNs    []int64
@@ -93,6 +98,9 @@ func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
 	switch roundTrip := time.Since(sentAt); {
 	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.
 	case response.ClusterTimeNs != 0:
+		if response.MeasuredTimeNs != 0 {
+			c.maxMeasuredClock.SetTime(response.MeasuredTimeNs+int64(roundTrip), 0)
+		}
 		c.clock.Adjust(response.ClusterTimeNs, response.ClusterTimeNs+int64(roundTrip), response.TimeEpoch)
 	case len(response.SiteTimesNs) > 0:
 		c.siteTimes.Store(&siteTimes{timesNs: response.SiteTimesNs, receivedAt: sentAt})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -12,7 +13,8 @@ const (
 	// maxMeasuredOffsetError is how far ClockHistory.MeasuredOffsetMs may be from its present value.
 	maxMeasuredOffsetError = 250 * time.Millisecond
 	// maxMeasuredPause is maxLeaderPause for the measured time, which the boot clocks of the nodes then correct.
-	maxMeasuredPause = 2 * time.Second
+	// The margin of a retention covers a shorter jump.
+	maxMeasuredPause = clusterpb.RetentionMargin
 )
 
 // measuredClock carries the measured time of one term. Unlike the elapsed time, that time has no tolerance: only boot
@@ -27,7 +29,8 @@ type measuredClock struct {
 	// that began before a later increase would end early.
 	isFinal   bool
 	startedAt time.Time
-	// suspectUntil follows a possible jump of the leader's monotonic clock, until the samples from before it have expired.
+	// suspectUntil follows a possible jump of the leader's monotonic clock, until the samples from before it have expired
+	// and the boot clocks of two sites have voted.
 	suspectUntil time.Time
 	// trustedNs is the measured time before that jump.
 	trustedNs int64
@@ -42,6 +45,13 @@ func (s clockSample) extrapolateMeasuredTimeNs() int64 {
 		return 0
 	}
 	return s.measuredNs + int64(time.Since(s.receivedAt))
+}
+
+// limitMeasuredTime returns the measured time in heartbeat, but no more than the clock history of m implies for the sender's
+// cluster time. A node that has missed a leader which lost time carries a later value, which would shorten the retentions of that term.
+func limitMeasuredTime(m *cluster.Map, heartbeat *controlpb.HeartbeatRequest) int64 {
+	offset := cluster.Duration(m.Header.ClockHistory.GetMeasuredOffsetMs()) - maxMeasuredOffsetError
+	return min(heartbeat.MeasuredTimeNs, max(heartbeat.ClusterTimeNs-int64(offset), 0))
 }
 
 // startMeasuredClock continues from measuredNs, which may be zero. Like the next functions, it needs the mutex.

@@ -174,7 +174,7 @@ func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *c
 	}
 	sample.elapsedNs = heartbeat.GetBootClockNs() + sample.bootOriginNs
 	sample.wallTimeNs, sample.stepNs, sample.receivedAt = heartbeat.WallTimeNs, heartbeat.WallClockStepNs, time.Now()
-	sample.clusterTimeNs, sample.measuredNs = heartbeat.ClusterTimeNs, heartbeat.MeasuredTimeNs
+	sample.clusterTimeNs, sample.measuredNs = heartbeat.ClusterTimeNs, limitMeasuredTime(m, heartbeat)
 	if heartbeat.TimeEpoch != m.Header.TimeEpoch { // The sender has missed a reset, which has accepted the steps of the wall clocks.
 		sample.clusterTimeNs, sample.stepNs = 0, 0
 	}
@@ -210,6 +210,8 @@ func (s *timeSource) updateTime(m *cluster.Map, isHeaderChanging bool) *clusterp
 func (s *timeSource) followVote(m *cluster.Map) int64 {
 	if elapsedNs := chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateElapsedNs), s.steps.clock.ReadNs()); elapsedNs != 0 {
 		s.steps.clock.Adjust(elapsedNs-int64(maxClockSampleDelay), elapsedNs+int64(maxClockSampleDelay), 0)
+	} else if s.measured.isSuspect() && time.Until(s.measured.suspectUntil) < maxMeasuredPause {
+		s.measured.suspectUntil = time.Now().Add(maxMeasuredPause) // No boot clocks have corrected the jump.
 	}
 	currentNs, timeEpoch := s.ReadWithEpoch()
 	wallClocks := s.listSiteClocks(m, clockSample.extrapolateNs)

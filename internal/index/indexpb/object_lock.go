@@ -7,9 +7,10 @@ import (
 )
 
 // NewRetention returns the lock that is requested at the cluster time now, and that no later step of that time ends before until.
-func NewRetention(mode clusterpb.RetentionMode, until, now time.Time, history *clusterpb.ClockHistory) *ObjectLock {
+// maxMeasuredMs is as in ClockHistory.BoundOffsetMs.
+func NewRetention(mode clusterpb.RetentionMode, until, now time.Time, history *clusterpb.ClockHistory, maxMeasuredMs int64) *ObjectLock {
 	untilMs := until.Add(time.Millisecond - 1).UnixMilli() // Rounded up.
-	return &ObjectLock{Mode: mode, RetainUntil: &ClockReading{TimeMs: untilMs, MeasuredMs: untilMs - history.BoundOffsetMs(now.UnixMilli())}}
+	return &ObjectLock{Mode: mode, RetainUntil: &ClockReading{TimeMs: untilMs, MeasuredMs: untilMs - history.BoundOffsetMs(now.UnixMilli(), maxMeasuredMs)}}
 }
 
 // NewRecordedReading returns an instant that has passed, whatever the caller's clock now shows. It can be a minute old.

@@ -107,7 +107,7 @@ func TestNoStepOfTheClusterTimeEndsARetention(t *testing.T) {
 		f.RequireClusterTime(fixture.LargeClockOffset, 3*time.Second)
 		gateway := f.Node(0)
 		now := gateway.Control.Now()
-		laterDate := indexpb.NewRetention(clusterpb.RetentionMode_RETENTION_COMPLIANCE, now.Add(time.Second), now, gateway.Control.Map().Header.ClockHistory)
+		laterDate := indexpb.NewRetention(clusterpb.RetentionMode_RETENTION_COMPLIANCE, now.Add(time.Second), now, gateway.Control.Map().Header.ClockHistory, gateway.Control.ReadMaxMeasuredMs())
 		fixture.RequireNoError(t, gateway.Store.SetRetention(t.Context(), f.ToAddress("extended"), laterDate, object.Conditions{}))
 		f.PutObjects(0, "after the step", 1)
 		time.Sleep(time.Minute)
@@ -126,6 +126,7 @@ func putRetainedVersion(f *fixture.Fixture, until time.Time) string {
 }
 
 // requireRetentionEnd checks that the version is locked until just before until, and deletes it maxDelay after until.
+// The deletion may wait for the margin.
 func requireRetentionEnd(f *fixture.Fixture, versionPath string, until time.Time, maxDelay time.Duration) {
 	f.T.Helper()
 	if time.Until(until) < time.Second {
@@ -293,6 +294,69 @@ func TestJumpOfAGatewaysMonotonicClockEndsNoRetention(t *testing.T) {
 		requireDeletionResult(f, object.NewStore(config), versionPath, object.ErrLocked)
 		time.Sleep(1500 * time.Millisecond)
 		requireDeletionResult(f, gateway.Store, versionPath, nil)
+	})
+}
+
+// A jump of under 2 s is not detected, and the gateway's cluster time follows it.
+func TestShortJumpOfTheLeadersMonotonicClockEndsNoRetention(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const jumpMs = 1990
+		f, _ := fixture.NewWithRestarts(t)
+		enableObjectLock(f, 1)
+		until := time.Now().Add(5 * time.Second)
+		versionPath := putRetainedVersion(f, until)
+		gateway := f.Node(0)
+		store := object.NewStore(object.Config{
+			Source: gateway.Control, Extents: gateway.Control, Index: gateway.Index, WaitForTime: gateway.Control.WaitForTime,
+			ReadConfirmedTime: func(ctx context.Context) (int64, int64, error) {
+				timeMs, measuredMs, err := gateway.Control.ReadConfirmedTime(ctx)
+				return timeMs + jumpMs, measuredMs + jumpMs, err
+			},
+		})
+		time.Sleep(time.Until(until) - time.Second)
+		requireDeletionResult(f, store, versionPath, nil)
+		if delay := time.Since(until); delay < 0 || delay > 300*time.Millisecond {
+			t.Errorf("the deletion ended %v after the date, expected from 0 to 300ms", delay)
+		}
+	})
+}
+
+// A gateway whose heartbeats fail can get the map with a step from another node, and keep its time from before the step.
+func TestRetentionThatAGatewayDatesBeforeARecordedStepLastsItsPeriod(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const step = 5 * time.Second
+		f := fixture.New(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})
+		enableObjectLock(f, 1)
+		for _, nodeIndex := range f.ListNodes() {
+			fixture.RequireNoError(t, f.Node(nodeIndex).SetFaults(node.Faults{ClockOffsetMs: step.Milliseconds()}))
+		}
+		time.Sleep(3 * step)
+		f.RequireClusterTime(step, time.Second)
+		gateway := f.Node(0)
+		revertStep := func() {
+			_, timeEpoch := gateway.Control.Clock().ReadWithEpoch()
+			gateway.Control.Clock().SetTime(time.Now().UnixNano(), timeEpoch)
+		}
+		// The requests directly follow a heartbeat, so that the next one cannot correct the time before them.
+		for revertStep(); time.Until(gateway.Control.Now()) < step/2; {
+			time.Sleep(time.Millisecond)
+		}
+		revertStep()
+		until := time.Now().Add(step)
+		versionPath := putRetainedVersion(f, until)
+		earliestDefaultEnd := time.Now().Add(24 * time.Hour)
+		putVersion(f, "default")
+
+		version, err := gateway.Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: "default"})
+		fixture.RequireNoError(t, err)
+		// The cluster has had no outage, so the measured time is the true time.
+		if end := time.UnixMilli(version.Lock.RetainUntil.MeasuredMs); end.Before(earliestDefaultEnd) {
+			t.Errorf("the default retention ends at %v, expected at least %v", end, earliestDefaultEnd)
+		}
+		time.Sleep(2 * time.Second)
+		requireRetentionEnd(f, versionPath, until, 300*time.Millisecond)
 	})
 }
 
