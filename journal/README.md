@@ -339,6 +339,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [What needs the admin certificate](admin-certificate.md)
 - [Object Lock](object-lock.md)
 - [Small steps of the clocks ended a retention](bug-small-clock-steps-ended-retentions.md)
+- [An ended retention was refused as locked](bug-ended-retention-was-refused-as-locked.md)
 - [An erasure was complete while names remained](bug-erasure-left-names-behind.md)
 - [A replication forgot a version that it had skipped](bug-replication-forgot-a-skipped-version.md)
 - [A search for many extents never began](bug-large-index-search-never-began.md)

@@ -49,3 +49,4 @@ It then dated the retention from the history's record, and so omitted the age of
 A date that a client sets while the cluster time is already ahead lasts from that time to the date, and so ends early by the error, unless the time is corrected first. That breaks no promise: no step shortens that retention, and the cluster has no other source of the date.
 The time of the request's signature was rejected as one, because every client with a slow clock would be refused after its date. A jump of the leader's monotonic clock by under 2 s counts until the next heartbeats.
 A step of less than twice the age of the record, about a second, can still shorten a retention that begins at that moment by that age.
+[A later change](bug-ended-retention-was-refused-as-locked.md) closed the last two cases, and replaced the model's allowance for outages.

@@ -88,7 +88,7 @@ and [an outdated backup that passed `verify`](bug-verify-accepted-an-outdated-ba
 - 16 simulated clusters under load, each with three rotations that a crash of a site, the loss of control, or both followed within 3.5 s, and then the loss of all metadata. Half started without a master key.
 
 A jump of the monotonic clock on a node that is gateway and control leader was only reviewed, because virtual time cannot move one node's clock. So were repeated starts with clocks that are slightly ahead.
-Each can shorten a retention by up to two minutes, and repetitions add up.
+Each could shorten a retention by up to two minutes, and repetitions added up, until [the measured time](bug-small-clock-steps-ended-retentions.md) replaced the elapsed time.
 ## Repeated tests and bulk deletions
 
 [Four tests were intermittent](intermittent-tests-0.5.0.md). In virtual time, DeleteObjects [failed most of its keys beside a DeleteBucket](bug-bulk-deletions-exceed-memory.md#the-shared-wait-made-a-closing-bucket-sequential),
@@ -307,7 +307,7 @@ Reading the code gave four finds, each first shown in virtual time or in control
 | Six voters restored from a random moment of a change of witnesses, with stale and restarted witnesses | No leader in 100 seeds. With a read quorum of one, 17 of 30 seeds elect one. The first two versions of this test missed that mutation: delayed writes updated the stale registers. |
 | A site and a rack fail, for each site in turn, with 9, 12 and 42 machines | Writes resume within 0.5 s |
 | A rolling restart in that state, with 9, 12, 15, 18 and 42 machines | Only 12 blocked, which is fixed |
-| Real processes, 9 voters without drives and 12 storage nodes: SIGTERM one by one, then all or all but one voter start; a power loss in an outage; six voters restart in an outage | Service resumed unaided each time. The model of Object Lock then failed on a refusal 12.9 s after a retention date, so the history was not checked. The cause is unknown. |
+| Real processes, 9 voters without drives and 12 storage nodes: SIGTERM one by one, then all or all but one voter start; a power loss in an outage; six voters restart in an outage | Service resumed unaided each time. The model of Object Lock then failed on a refusal 12.9 s after a retention date, so the history was not checked. [That refusal is now `SlowDown`](bug-ended-retention-was-refused-as-locked.md). |
 | The same cluster with `permanent_witnesses` at 150 PUT/s, and staggered crashes of two sites' voters | Ready 1.3 and 0.9 s after the second crash; the history is correct |
 | Upgrade from 0.4.0 and rollback under load | Pass |
 | Fault schedule 2, twice on overloaded cores | Correct histories, but `ERASURE_OVERDUE` outlasted the three minutes for convergence. A third run on less loaded cores converged there, which suggests overload. Its time limit ended it in the last convergence. |
