@@ -30,9 +30,11 @@ The 23 tests of `deletion` took 118 s of CPU in the old binary and 115 s in thei
 
 ## Surviving mutations
 
-Two mechanisms that were added later hid the removal of earlier ones:
+In each case another mechanism hid the removal:
 
 | Mutation | Why its test passed | New test |
 | --- | --- | --- |
 | Timeouts in the delay of a range | At 500 PUT/s the wait for the store's window also reports the overload: 498 PUTs were refused with and without the mechanism. At 30 PUT/s, 24 against none. | `TestQueueInWhichAttemptsTimeOutIsRefusedBeforeTheWindowFills` |
 | No hold-down after planned transfers | A leader that has worked without a queue is replaced early even in a hold-down. A hand-off has no such exception. | `TestPlannedTransfersDoNotDelayAHandOff` |
+| The `Date` of an open second | In `TestReadDuringAStalledPutReturnsNoDateThatThePutShares` the read waits for the stalled PUT and returns it, so the check of a replaced object does not apply. | `TestReadThatCannotCloseItsSecondReturnsNoLaterDate` |
+| The second read of a reader | The same test. The PUT has to commit between the first read and the reader's commit. | `TestClosingASecondReturnsAPutThatCommittedAfterTheFirstRead` |

@@ -74,6 +74,44 @@ func TestReadDuringAStalledPutReturnsNoDateThatThePutShares(t *testing.T) {
 	}
 }
 
+// No write of the key is in the log, so the read waits only for its own commit. A PUT that has not reached the leader can still get this date.
+func TestReadThatCannotCloseItsSecondReturnsNoLaterDate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		f := fixture.New(t, testcluster.Options{Seed: 1, Hook: stallLogs(&isStalled)})
+		putAtTheStartOfASecond(f, 0, "cached")
+		f.RequireSuccess(http.MethodHead, "key", "")
+		isStalled.Store(true)
+		defer isStalled.Store(false)
+		time.Sleep(1500 * time.Millisecond)
+		if read := f.RequireSuccess(http.MethodGet, "key", ""); read.HasClosedDate(t) {
+			t.Errorf("the GET has the Date %s, expected its Last-Modified %s", read.Header.Get("Date"), read.Header.Get("Last-Modified"))
+		}
+	})
+}
+
+func TestClosingASecondReturnsAPutThatCommittedAfterTheFirstRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isDelayed atomic.Bool
+		f := fixture.NewWithDelay(t, &isDelayed, 2*time.Second)
+		putAtTheStartOfASecond(f, 0, "cached")
+		isDelayed.Store(true)
+		delayed := f.StartRequest(0, http.MethodPut, "key", "delayed")
+		time.Sleep(1500 * time.Millisecond)
+		store, readTime := f.Node(0).Store, time.Now()
+		first, err := store.Get(t.Context(), f.ToAddress("key"))
+		fixture.RequireNoError(t, err)
+		if written := <-delayed; written.Status != http.StatusOK || first.Size != int64(len("cached")) || first.IsSecondClosed {
+			t.Fatalf("the PUT returned %d and the first read %+v, expected 200 and the replaced object with an open second", written.Status, first.Info)
+		}
+		if closed := store.CloseSecond(t.Context(), first, readTime); closed.Size != int64(len("delayed")) {
+			t.Errorf("CloseSecond returned %+v, expected the object of the delayed PUT", closed.Info)
+		}
+	})
+}
+
 func TestReadRaisesADelayedPutAtALeaderWithoutClusterTime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
