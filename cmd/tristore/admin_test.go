@@ -139,7 +139,7 @@ func TestPlanSizesTheMetadataOf100BillionObjects(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal([]byte(output), &report)); err != nil {
 		t.Fatal(err)
 	}
-	if report.ObjectCount != 100e9 || report.IndexStoreBytes != 3.6e12 || report.RangeCount/10_000 != 5 || report.PassSeconds > 12*3600 {
-		t.Errorf("the plan is %s, expected 100 billion objects in four cells, with 3.6 TB per store and over 50,000 ranges", output)
+	if report.ObjectCount != 100e9 || report.IndexStoreBytes != 5.5e12 || report.RangeCount/10_000 != 8 || report.PassSeconds > 12*3600 {
+		t.Errorf("the plan is %s, expected 100 billion objects in four cells, with 5.5 TB per store and over 80,000 ranges", output)
 	}
 }

@@ -10,7 +10,8 @@ import (
 
 // These are measured; see docs/scaling.md.
 const (
-	indexBytesPerObject   = 144
+	// indexBytesPerObject is a row and its envelope of encryption, which does not compress.
+	indexBytesPerObject   = 144 + 76
 	controlBytesPerExtent = 50
 	// A range that has split by size is half full.
 	rangeFillFraction = 0.5
