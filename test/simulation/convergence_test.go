@@ -173,6 +173,34 @@ func (s *simulation) checkReplicaConsistency() error {
 	})
 }
 
+// waitUntilMovesEnd returns the number of slots that moved meanwhile. A move has its source online, so it lowers no
+// redundancy, and the time for all of them follows their number, which new drives determine.
+func (s *simulation) waitUntilMovesEnd() (movedSlotCount int) {
+	const moveTimeout = time.Minute
+	previous, deadline := s.cluster.Node(0).Control.Map(), time.Now().Add(moveTimeout)
+	for {
+		current, slotCount, hasMove := s.cluster.Node(0).Control.Map(), 0, false
+		for id, group := range current.Groups {
+			slotCount, hasMove = slotCount+len(group.DriveIds), hasMove || group.Move != nil
+			if former := previous.Groups[id]; former != nil && !slices.Equal(former.DriveIds, group.DriveIds) {
+				movedSlotCount, deadline = movedSlotCount+1, time.Now().Add(moveTimeout)
+			}
+		}
+		if !hasMove {
+			return movedSlotCount
+		}
+		if time.Now().After(deadline) || movedSlotCount > slotCount/4 {
+			s.logClusterState(0)
+			s.t.Fatalf("FAILURE: %d of %d slots have moved, and the last %v ago; expected at most a quarter, and one every %v",
+				movedSlotCount, slotCount, time.Since(deadline)+moveTimeout, moveTimeout)
+		}
+		previous = current
+		s.replaceRemovedDrives()
+		s.attestStores()
+		time.Sleep(time.Second)
+	}
+}
+
 // checkDataRedundancy reads every block, and does not trust the missing slots that control records.
 func (s *simulation) checkDataRedundancy() error {
 	ctx, cancel := newCheckContext()
@@ -184,7 +212,7 @@ func (s *simulation) checkDataRedundancy() error {
 	}
 	var query cluster.ExtentQuery
 	for _, group := range clusterMap.Groups {
-		if online := cluster.SelectSlots(group, clusterMap.IsDriveOnline); online.Count() != len(group.DriveIds) || group.State == clusterpb.Group_FENCING || group.Move != nil {
+		if online := cluster.SelectSlots(group, clusterMap.IsDriveOnline); online.Count() != len(group.DriveIds) || group.State == clusterpb.Group_FENCING && group.Move == nil {
 			return fmt.Errorf("group %d is %v with online slots %v and move %v", group.Id, group.State, online, group.Move)
 		}
 		query.GroupIDs = append(query.GroupIDs, group.Id)

@@ -259,6 +259,9 @@ func (s *simulation) waitUntilConverged(checkOptions history.Options) {
 	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
 	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
+	if s.waitUntilMovesEnd() > 0 {
+		s.waitUntil("the data has full redundancy after the moves", s.checkDataRedundancy)
+	}
 }
 
 func (s *simulation) verifyAfterCollection(checkOptions history.Options) {
