@@ -30,7 +30,7 @@ The 23 tests of `deletion` took 118 s of CPU in the old binary and 115 s in thei
 
 ## Surviving mutations
 
-In each case another mechanism hid the removal:
+Five mutations survived. Each is now detected by a new test:
 
 | Mutation | Why its test passed | New test |
 | --- | --- | --- |
@@ -38,3 +38,4 @@ In each case another mechanism hid the removal:
 | No hold-down after planned transfers | A leader that has worked without a queue is replaced early even in a hold-down. A hand-off has no such exception. | `TestPlannedTransfersDoNotDelayAHandOff` |
 | The `Date` of an open second | In `TestReadDuringAStalledPutReturnsNoDateThatThePutShares` the read waits for the stalled PUT and returns it, so the check of a replaced object does not apply. | `TestReadThatCannotCloseItsSecondReturnsNoLaterDate` |
 | The second read of a reader | The same test. The PUT has to commit between the first read and the reader's commit. | `TestClosingASecondReturnsAPutThatCommittedAfterTheFirstRead` |
+| The attestation remedy while a leader remains | Health names the right nodes in `TestHealthNamesAnAttestationWhileALeaderRemains` even without the rule. The reason was not investigated. | `TestLeaderThatCountsNoQuorumIsStalled`, a unit test |

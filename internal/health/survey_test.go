@@ -110,3 +110,13 @@ func TestLeadershipTransferDuringCatchUpKeepsTheVoterCount(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderThatCountsNoQuorumIsStalled(t *testing.T) {
+	for countedVoterCount, expectedCount := range map[int]int{quorumSize - 1: 1, quorumSize: 0} {
+		set := replicaSet{isServing: true, members: newMembers(), countedMembers: 1<<countedVoterCount - 1, spans: []*Span{{GroupId: 1}}}
+		survey := Survey{pendingSets: []replicaSet{set}}
+		if stalled := survey.listStalledSets(); len(stalled) != expectedCount {
+			t.Errorf("a leader that counts %d voters gave %d stalled sets, expected %d", countedVoterCount, len(stalled), expectedCount)
+		}
+	}
+}
