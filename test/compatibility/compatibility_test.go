@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,7 +35,7 @@ func TestCurrentVersion(t *testing.T) {
 	var entries []entry
 	synctest.Test(t, func(t *testing.T) { entries = writeDataDirectory(t) })
 	archive := encodeArchive(t, entries)
-	checkArchive(t, archive, true, "")
+	checkArchive(t, archive, archiveContents{hasVersion4Features: true}, "")
 	if *archivePath != "" && !t.Failed() {
 		requireNoError(t, os.WriteFile(*archivePath, archive, 0o644))
 	}
@@ -49,20 +51,30 @@ func TestReleasedVersions(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			requireNoError(t, err)
-			isBeforeVersion4 := strings.HasPrefix(path, "testdata/v0.1.") || strings.HasPrefix(path, "testdata/v0.2.")
+			var major, minor int
+			_, err = fmt.Sscanf(path, "testdata/v%d.%d.", &major, &minor)
+			requireNoError(t, err)
 			var securityDirectory string
 			if strings.HasSuffix(path, "-processes.tar.zst") {
 				securityDirectory = t.TempDir()
 			}
-			checkArchive(t, archive, !isBeforeVersion4, securityDirectory)
+			contents := archiveContents{hasVersion4Features: major > 0 || minor >= 3, hasLockedBucket: (major > 0 || minor >= 5) && securityDirectory != ""}
+			checkArchive(t, archive, contents, securityDirectory)
 		})
 	}
 }
 
+// archiveContents describes what an archive has beside the unversioned bucket.
+type archiveContents struct {
+	// hasVersion4Features stands for the versioned bucket and for recovery extents.
+	hasVersion4Features bool
+	hasLockedBucket     bool
+}
+
 // checkArchive starts a cluster on the archive's files, and reads everything in it.
-// With hasVersion4Features, it also reads the versioned bucket, and recovers the metadata from the archive's drives.
+// With hasVersion4Features, it also recovers the metadata from the archive's drives.
 // The map of real processes admits only nodes with certificates, so with a securityDirectory each node gets a new one.
-func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool, securityDirectory string) {
+func checkArchive(t *testing.T, archive []byte, contents archiveContents, securityDirectory string) {
 	entries, options := decodeArchive(t, archive), newClusterOptions()
 	if securityDirectory != "" {
 		addCertificates(t, &options, securityDirectory)
@@ -71,12 +83,25 @@ func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool, securi
 	synctest.Test(t, func(t *testing.T) {
 		// Every bubble starts at the same time, and the files must be in the past.
 		time.Sleep(max(time.Until(entries[0].modifiedAt), 0) + time.Hour)
+		var startedCluster atomic.Pointer[testcluster.Cluster]
+		options.DialExternal = func(ctx context.Context, network, _ string) (net.Conn, error) { // The archive's destination is the cluster itself.
+			if cluster := startedCluster.Load(); cluster != nil {
+				return cluster.Dial(ctx, network, cluster.Config.Nodes[0].S3Address)
+			}
+			return nil, net.ErrClosed
+		}
 		cluster := testcluster.New(t, options)
+		startedCluster.Store(cluster)
 		refreshMaps(t, cluster)
 		objects := append(slices.Clone(sealedObjects), twoSiteObject)
 		checkUnversionedBucket(t, cluster, objects)
-		if hasVersion4Features {
+		if contents.hasVersion4Features {
 			checkVersionedBucket(t, cluster)
+		}
+		if contents.hasLockedBucket {
+			checkLockedBucket(t, cluster)
+			checkFeed(t, cluster)
+			checkJobs(t, cluster)
 		}
 
 		// Without the data shards of a site, another gateway decodes the stored parity.
@@ -85,10 +110,13 @@ func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool, securi
 			checkObject(t, cluster, 1, stored, len(stored.partSizes) > 1)
 		}
 
-		if hasVersion4Features {
+		if contents.hasVersion4Features {
 			recoverFromDrives(t, cluster, entries, securityDirectory)
 			checkUnversionedBucket(t, cluster, objects)
 			checkVersionedBucket(t, cluster)
+		}
+		if contents.hasLockedBucket {
+			checkLockedBucket(t, cluster)
 		}
 	})
 }

@@ -4,4 +4,5 @@
 // rewritten. A release that changes a disk format adds one:
 //
 //	go test ./test/compatibility -run TestCurrentVersion -write-archive testdata/VERSION.tar.zst
+//	scripts/write-release-archive BINARY test/compatibility/testdata/VERSION-processes.tar.zst
 package compatibility
