@@ -396,3 +396,8 @@ A name table is written only for 1.2 MB of encrypted records, which take 2.6 MB 
 **No real Kafka broker was tested**, because neither Debian 12 nor conda-forge offered one. The mock cluster of librdkafka 2.14.1, which shares no code with the product's client, took its place with three brokers and six partitions.
 One broker stopped and its leaderships moved, all stopped for 40 s, and five Produce requests then got errors. librdkafka's consumer read all 1,091 events in the order of their keys, and 3 duplicates.
 The mock refuses ApiVersions 3 and 4 with a malformed response, so a proxy corrected that one frame. TLS, SASL and a broker's storage were not part of this check.
+## Two seeds that failed for the test's assumptions
+
+Seed 720058 of `TestSchedules` [timed rebalancing](bug-simulation-timed-rebalancing.md). In seed 721015 of `TestMetadataRecovery`, `recover` refused because one survivor alone had an entry of one range.
+The test assumed that ten seconds without clients leave no entry in flight, but the neighboring range had split 0.8 s before the loss. That refusal is the documented one. The test now follows the runbook if
+the replicas' applied indexes show such a survivor, as the schedules do, and still requires a linearizable history without any lost write.

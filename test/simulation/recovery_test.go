@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/recovery"
 )
 
 // TestMetadataRecovery destroys index disks after splits and restarts under load, and recovers under load. The loss
@@ -53,6 +56,14 @@ func runMetadataRecovery(t *testing.T, seed uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	report, err := client.Recover(ctx)
+	// Splits and relocations continue without clients, so one survivor can have applied an entry before the others.
+	if errors.Is(err, recovery.ErrSingleSurvivor) && s.hasSingleNewestSurvivor() {
+		logEvent(t, "repeat the recovery after: %v", err)
+		first := report
+		client.TrustsSingleSurvivor = true
+		report, err = client.Recover(ctx)
+		report.Control = cmp.Or(report.Control, first.Control)
+	}
 	s.cluster.Start(stopped...)
 	workloads.Wait()
 	if err != nil || report.Control == nil || report.Index == nil || len(report.Control.Gaps)+len(report.Index.Gaps) > 0 ||
