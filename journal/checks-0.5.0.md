@@ -401,3 +401,11 @@ The mock refuses ApiVersions 3 and 4 with a malformed response, so a proxy corre
 Seed 720058 of `TestSchedules` [timed rebalancing](bug-simulation-timed-rebalancing.md). In seed 721015 of `TestMetadataRecovery`, `recover` refused because one survivor alone had an entry of one range.
 The test assumed that ten seconds without clients leave no entry in flight, but the neighboring range had split 0.8 s before the loss. That refusal is the documented one. The test now follows the runbook if
 the replicas' applied indexes show such a survivor, as the schedules do, and still requires a linearizable history without any lost write.
+
+## Mutations and input files
+
+Of the 215 mutations added since 0.4.0, 198 ran on the product code of `c88408e0`, and 193 were detected. [The five others](test-layout.md#surviving-mutations) are detected by new tests.
+The remaining 17, and the 251 that 0.4.0 already had, were not run.
+
+The readers of the cluster file, the key files, policies and PEM files got 131 variants of their samples, such as other line ends, spacing and spellings. None crashed or misread one, and 45 were refused with a message.
+A [byte order mark](bug-byte-order-mark-in-security-files.md), tried separately, was refused in the root key and in PEM files. `deadcode` found two functions that neither a program nor a test reached, both in `test/harness`.
