@@ -25,6 +25,8 @@ The key had `Allow s3:*`, a `Deny` of both listings, and a `Deny` of reading `se
 The inventory's check of its target evaluated the prefix as if it were a key, so a `Deny` of `*.json` did not match. `Request.IsEveryKey` asks about all keys of a prefix: one `Allow` must cover them, and no `Deny` may match any.
 That refuses a policy whose `Allow` statements cover the prefix only together. A property test compares it with the decisions on single keys.
 
+The first fix omitted two actions of a replication. On nine processes, a key with a `Deny` of `s3:GetObjectVersionTagging` or `s3:ListBucketVersions` could still configure one, and the target had the noncurrent versions with their tags. Both are required now.
+
 ## Smaller finds
 
 - `Null` on `s3:prefix` was always false, so a `Deny` of listings without a prefix denied nothing. This was shown on real processes.

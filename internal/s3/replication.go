@@ -58,7 +58,8 @@ func (r *request) putBucketReplication() error {
 		return err
 	}
 	for _, rule := range replication.Rules {
-		if err := r.checkJobActions(r.bucket, rule.Filter.Prefix, policy.ListBucket, policy.GetObject, policy.GetObjectVersion, policy.GetObjectTagging); err != nil {
+		if err := r.checkJobActions(r.bucket, rule.Filter.Prefix, policy.ListBucket, policy.ListBucketVersions,
+			policy.GetObject, policy.GetObjectVersion, policy.GetObjectTagging, policy.GetObjectVersionTagging); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,8 @@ func TestConfiguringAJobNeedsTheRightsThatItUses(t *testing.T) {
 			{"replication", replication, "GetObject", "/a/secret/*", 403},
 			{"replication", replication, "GetObjectVersion", "/*.raw", 403},
 			{"replication", replication, "GetObjectTagging", "/*", 403},
+			{"replication", replication, "GetObjectVersionTagging", "/a/secret/*", 403},
+			{"replication", replication, "ListBucketVersions", "", 403},
 			{"replication", replication, "GetObject", "/b/*", 400},
 			{inventoryQuery, formatInventory(c.bucket, "Current"), "ListBucket", "", 403},
 			{inventoryQuery, formatInventory(c.bucket, "All"), "ListBucketVersions", "", 403},
