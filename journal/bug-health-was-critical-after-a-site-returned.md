@@ -37,3 +37,9 @@ A voter that is behind in all rounds still does not count, so five current voter
 ## Test
 
 Two cases of `TestLeadershipTransferDuringCatchUpKeepsTheVoterCount` failed before, with one voter and with none. The other four require the lower count where it is true.
+
+## A retained report counted a voter that had failed
+
+A review found that the first fix ignored evidence which the survey already had. With one voter behind, a second voter that stopped responding, lost its store or became unready in a later round still counted,
+so health and the guards had one voter too many. The failure had to fall within that survey, which lasts 1.75 s plus its timeouts. A retained report now loses those members.
+It is then a subset of one instant, so it never overstates that instant. All six cases of `TestRetainedReportCountsNoVoterThatHasSinceFailed` counted eight voters instead of seven before.

@@ -82,7 +82,7 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 			}
 		}
 	}
-	s.retainEarlierReports(earlierSets)
+	s.retainEarlierReports(earlierSets, unready)
 	gaps := findUncoveredSpans(s.finalSets)
 	s.isSettled = len(gaps) == 0
 	s.pendingSets = slices.DeleteFunc(s.pendingSets, func(set replicaSet) bool { return !set.overlapsAny(gaps) })
@@ -90,14 +90,21 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 
 // retainEarlierReports keeps a group's report with a quorum from earlierSets, if this round has no leader of that
 // group, or one that counts fewer of the same members. No group is final while a returned voter catches up, so a
-// leadership transfer in the last round would otherwise appear as a lost quorum. Like a final set, a retained report
-// describes one instant of the survey. See journal/bug-health-was-critical-after-a-site-returned.md.
-func (s *Survey) retainEarlierReports(earlierSets []replicaSet) {
+// leadership transfer in the last round would otherwise appear as a lost quorum. A retained report describes one
+// instant of the survey, without the members whose stores have since failed to respond or are unready.
+// See journal/bug-health-was-critical-after-a-site-returned.md.
+func (s *Survey) retainEarlierReports(earlierSets []replicaSet, unready map[replicaID]bool) {
 	retained := map[uint64]replicaSet{}
 	for _, set := range earlierSets {
-		if set.isServing && set.countVoters(set.isCounted) >= quorumSize {
-			for _, span := range set.spans {
-				retained[span.GroupId] = set.withSpans([]*Span{span})
+		for _, span := range set.spans {
+			group := set.withSpans([]*Span{span})
+			for index, member := range group.members {
+				if !s.hasResponded(member) || unready[replicaID{member.StoreId, span.GroupId}] {
+					group.countedMembers &^= 1 << index
+				}
+			}
+			if group.isServing && group.countVoters(group.isCounted) >= quorumSize {
+				retained[span.GroupId] = group
 			}
 		}
 	}

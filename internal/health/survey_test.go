@@ -120,3 +120,25 @@ func TestLeaderThatCountsNoQuorumIsStalled(t *testing.T) {
 		}
 	}
 }
+
+// Node 9 is behind in every round, so no report is final. The last round shows that node 2 no longer counts.
+func TestRetainedReportCountsNoVoterThatHasSinceFailed(t *testing.T) {
+	for name, injectFault := range map[string]func(*model){
+		"no response":   func(m *model) { delete(m.indexStores, 2) },
+		"emptied store": func(m *model) { m.indexStores[2].StoreId = 99 },
+		"unverified":    func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_UNVERIFIED, m.ranges[2].GroupId, 2) },
+	} {
+		for _, lastRangeCount := range []int{2, 3} { // With two, the last range has no leader.
+			m := newModel()
+			m.members[8].IsCaughtUp = false
+			for range 4 {
+				addRound(&m.IndexSurvey, m.indexStores, m.members, m.ranges)
+			}
+			injectFault(m)
+			addRound(&m.IndexSurvey, m.indexStores, m.members, m.ranges[:lastRangeCount])
+			if voterCount := NewSnapshot(m.Evidence).describeIndex().VotersUp; voterCount != 7 {
+				t.Errorf("%s, %d ranges with a leader: the index has %d live voters, expected 7", name, lastRangeCount, voterCount)
+			}
+		}
+	}
+}
