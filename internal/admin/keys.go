@@ -122,13 +122,16 @@ func (s *Service) revokeKeysSince(ctx context.Context, request adminapi.KeyReque
 		return adminapi.Revocation{}, fmt.Errorf("%w: created_since needs cluster version %d, and the cluster is at %d", errRefused, release.BulkRevocation, m.ClusterVersion())
 	}
 	key := m.AccessKeys[request.ID] // An unknown ID may be a misplaced secret, so it stays out of the log of control.
-	if err := s.confirmWithdrawal(ctx, s.Control.RevokeKeys(ctx, key.GetId(), request.CreatedSince)); err != nil {
+	if err := s.Control.RevokeKeys(ctx, key.GetId(), request.CreatedSince); err != nil {
 		return adminapi.Revocation{}, err
 	}
 	revocation := listFurtherRevocations(m, s.Control.Map(), request)
-	if key == nil {
-		return adminapi.Revocation{}, fmt.Errorf("the keys %q and the destinations %q, created since %s, are revoked, but the named access key was %w",
-			revocation.FurtherKeys, revocation.Destinations, request.CreatedSince.Format(time.RFC3339), errNotFound)
+	if err = s.confirmWithdrawal(ctx, nil); err == nil && key == nil {
+		err = fmt.Errorf("the named access key was %w", errNotFound)
+	}
+	if err != nil { // A repeated request would list nothing. The lists come last, because a client truncates a long error.
+		return adminapi.Revocation{}, fmt.Errorf("%w; the destinations %q and the keys %q, created since %s, are revoked",
+			err, revocation.Destinations, revocation.FurtherKeys, request.CreatedSince.Format(time.RFC3339))
 	}
 	revocation.AccessKey = describeKey(state.CopyAsRevoked(key))
 	return revocation, nil

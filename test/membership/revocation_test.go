@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -56,6 +57,27 @@ func TestRevocationByCreationTimeListsWhatItRemoved(t *testing.T) {
 		repeated, err := callWithCertificate(f, adminapi.RevokeKey, request)
 		if err != nil || len(repeated.FurtherKeys)+len(repeated.Destinations) > 0 {
 			t.Errorf("the repeated revocation is %+v with error %v, expected no further key and no destination", repeated, err)
+		}
+	})
+}
+
+// A repeated request would list nothing, because the first one is in effect.
+func TestUnarchivedRevocationListsWhatItRemoved(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		createdSince := time.Now().Add(-time.Second)
+		requireAdmin(f, adminapi.AddDestination, adminapi.Destination{Name: "uploads", WebhookURL: "http://worker/events"})
+		namedKey := requireAdmin(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Unrestricted: true})
+		furtherKey := requireAdmin(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Unrestricted: true})
+		for _, nodeIndex := range f.ListNodes() {
+			for _, filesystem := range f.Disks(nodeIndex).Drives {
+				filesystem.Fail()
+			}
+		}
+		_, err := callWithCertificate(f, adminapi.RevokeKey, adminapi.KeyRequest{ID: namedKey.ID, CreatedSince: createdSince})
+		for _, expected := range []string{"the change is in effect", furtherKey.ID, "uploads"} {
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("the error is %v, expected it to contain %q", err, expected)
+			}
 		}
 	})
 }
