@@ -17,6 +17,8 @@ const (
 	// Retentions are short, so that some end during a run, and DeleteKeys needs no bypass.
 	maxRetention         = 6 * time.Second
 	defaultMaxClockError = 2 * time.Second
+	// retentionMargin is how long a retention lasts beyond its date, according to the manual.
+	retentionMargin = 2 * time.Second
 
 	modeHeader        = "X-Amz-Object-Lock-Mode"
 	retainUntilHeader = "X-Amz-Object-Lock-Retain-Until-Date"
@@ -155,8 +157,8 @@ func (w *Workload) sendLegalHold(path string, isHeld bool) response {
 }
 
 // changeLock sends a request, and records what its response shows. A refusal needs a lock that applied when the request
-// started, and a success needs one that allowed the request when it ended. No outage excuses a refusal after the date:
-// a gateway that cannot confirm the end of a retention must answer with status 503.
+// started, and a success needs one that allowed the request retentionMargin before it ended. No outage excuses a refusal
+// after the date: a gateway that cannot confirm the end of a retention must answer with status 503.
 func (w *Workload) changeLock(key *keyHistory, description string, change lockChange, send func() response) {
 	startMs := time.Now().UnixMilli()
 	result := send()
@@ -175,7 +177,7 @@ func (w *Workload) changeLock(key *keyHistory, description string, change lockCh
 			// Only the deletion of an absent version succeeds.
 			return state == absent && (isAbsent || result.status == http.StatusNoContent || result.end == never), state
 		}
-		nowMs := endMs + w.maxClockError.Milliseconds()
+		nowMs := endMs + (w.maxClockError - retentionMargin).Milliseconds()
 		if isRefused {
 			nowMs = startMs - w.maxClockError.Milliseconds()
 		} else if result.end == never {
