@@ -180,6 +180,10 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 		for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption-customer-algorithm", "x-amz-server-side-encryption-aws-kms-key-id", "x-amz-grant-read"} {
 			c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
 		}
+		for _, query := range []string{"acl", "acl=x"} {
+			c.send("PUT", "key", query, nil, "x-amz-acl", "private").expectStatus(200)
+			c.send("DELETE", "key", query, nil).expectError(501, "NotImplemented")
+		}
 		c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
 		c.send("PUT", "key", "partNumber=1&uploadId=", nil).expectError(404, "NoSuchUpload")
 		c.send("DELETE", "key", "uploadId=", nil).expectError(404, "NoSuchUpload")
