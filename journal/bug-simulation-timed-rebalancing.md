@@ -9,4 +9,4 @@ The check required that no move was running, so its timeout limited the number o
 
 1. The data has full redundancy within the same two minutes, whether or not slots move.
 2. A move ends at least once a minute, and at most a quarter of all slots move. That detects a stuck move and an [oscillation](bug-rebalancing-oscillates.md).
-3. If any slot has moved, every block is read again.
+3. If any slot has moved since the start of the first part's last check, every block is read again.

@@ -173,11 +173,11 @@ func (s *simulation) checkReplicaConsistency() error {
 	})
 }
 
-// waitUntilMovesEnd returns the number of slots that moved meanwhile. A move has its source online, so it lowers no
+// waitUntilMovesEnd returns the number of slots that have moved since previous. A move has its source online, so it lowers no
 // redundancy, and the time for all of them follows their number, which new drives determine.
-func (s *simulation) waitUntilMovesEnd() (movedSlotCount int) {
+func (s *simulation) waitUntilMovesEnd(previous *cluster.Map) (movedSlotCount int) {
 	const moveTimeout = time.Minute
-	previous, deadline := s.cluster.Node(0).Control.Map(), time.Now().Add(moveTimeout)
+	deadline := time.Now().Add(moveTimeout)
 	for {
 		current, slotCount, hasMove := s.cluster.Node(0).Control.Map(), 0, false
 		for id, group := range current.Groups {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -258,8 +259,12 @@ func (s *simulation) waitUntilConverged(checkOptions history.Options) {
 	s.readBack(checkOptions)
 	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
 	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
-	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
-	if s.waitUntilMovesEnd() > 0 {
+	var verifiedMap *cluster.Map // A slot can move while its former drive is verified.
+	s.waitUntil("the data has full redundancy", func() error {
+		verifiedMap = s.cluster.Node(0).Control.Map()
+		return s.checkDataRedundancy()
+	})
+	if s.waitUntilMovesEnd(verifiedMap) > 0 {
 		s.waitUntil("the data has full redundancy after the moves", s.checkDataRedundancy)
 	}
 }
