@@ -409,3 +409,33 @@ The remaining 17, and the 251 that 0.4.0 already had, were not run.
 
 The readers of the cluster file, the key files, policies and PEM files got 131 variants of their samples, such as other line ends, spacing and spellings. None crashed or misread one, and 45 were refused with a message.
 A [byte order mark](bug-byte-order-mark-in-security-files.md), tried separately, was refused in the root key and in PEM files. `deadcode` found two functions that neither a program nor a test reached, both in `test/harness`.
+
+## A review of the last changes
+
+A reviewer who had written none of them read the product's changes after `c387cb96`, and found two defects. Both are fixed, each with a test that failed before.
+
+- A survey [counted a voter that had failed during it](bug-health-was-critical-after-a-site-returned.md#a-retained-report-counted-a-voter-that-had-failed). Only a unit test showed that.
+- `keys revoke --created-since` listed nothing if the revocation was in effect but not archived, and a repeated command has nothing left to list. It showed on nine processes whose drives were deleted. The error now has the list.
+
+| Check on nine processes, with sites 20 ms apart | Result |
+| --- | --- |
+| 140 retentions, each tried every 0.3 s with DeleteObject, DeleteObjects or the removal of the retention, and the bypass header in compliance mode. The control leader, two sites or all nodes were paused eight times, for 3 to 7 s. | None ended less than 2.06 s after its date, half within 2.16 s, and the last after 13.9 s. No request that began over 0.3 s after the date got 403. |
+| All nodes are killed, and serve again after 10.4 s | Two running retentions, and one that was set right after the start, ended 11 s after their dates, as `SlowDown` had advised. |
+| `keys revoke --created-since`, four times, while the stolen key creates keys on six nodes | It listed exactly the 248 keys that had been acknowledged, and each destination. No such key remained active. |
+| Every file of the security directory has a byte order mark and CRLF | The nodes start, and `init`, `health` and the rotation of the master key work. |
+| The output of `init`, `master-key`, `maintenance`, and `status` with four of nine nodes | Correct |
+
+A first run showed retentions that ended 1.1 s after their date. That was the client: boto3 truncates the date in the header to whole seconds.
+Lifecycle rules on locked versions, locks beside nodes of 0.4.0, the version of a job's record, and the omission of `.system` after a recovery were only read.
+The 76 bytes that `plan` adds for an envelope agree with its format, which has 73 bytes before its field's header. They were not measured, and nine of them are the same in every row.
+
+| Changed test | As strict as before? |
+| --- | --- |
+| The lock model | Yes, but the new margin hid 2 s of any error. A success now needs the margin too. The model does not bound `SlowDown`. |
+| The end of moves in the simulation | No: a slot that moved during the check of the blocks was not verified on its new drive. Fixed. |
+| `acl` among the unsupported requests | No: nothing checked that `PUT` or `DELETE` with `?acl` leaves the object unchanged. Restored. |
+| The two tests of two repackers; the single survivor in `TestMetadataRecovery` | Yes. Their assertions are the same, and the recovery is repeated only if the replicas confirm the refusal. |
+| The stripe intervals of 28 ms | Yes. Both equal the new default, and the limit on the stripes fell from 56 to 42. |
+| The shortage of descriptors in `pebblestore` | Yes. The next test still starts the real monitor. |
+| The shortened tests of a retention after a step, and of failing passes | Yes. The first fails if the date is ignored. The default of five minutes has its own test. |
+| The erasure of 1% of the objects; backups with four gateways | The assertions are the same, but the first now runs only in `scripts/run-long-tests`. |
