@@ -439,3 +439,28 @@ The 76 bytes that `plan` adds for an envelope agree with its format, which has 7
 | The shortage of descriptors in `pebblestore` | Yes. The next test still starts the real monitor. |
 | The shortened tests of a retention after a step, and of failing passes | Yes. The first fails if the date is ignored. The default of five minutes has its own test. |
 | The erasure of 1% of the objects; backups with four gateways | The assertions are the same, but the first now runs only in `scripts/run-long-tests`. |
+
+## Random fault schedules after the fix of the retried read
+
+Each schedule ran once on four cores, beside other tests at the lowest priority, and passed completely. The last column is the time from the check of the first history until convergence, which has two stages of at most three minutes.
+
+| Seed | Operations in the history | Convergence |
+| --- | --- | --- |
+| 2 | 431,121 | 67 s |
+| 1 | 417,949 | 57 s |
+| 3, with `-faults.keep-voters` | 370,388 | 56 s |
+| 4 | 390,694 | 66 s |
+| 2, beside other tests at the same priority | 475,065 | 105 s, and 140 s after the second phase |
+
+The last run was an attempt to repeat the lasting `ERASURE_OVERDUE`. After the faults, `erase status` listed extents in all 24 groups for 85 s, and no location was left about a minute later.
+That fits a backlog that depends on processor time, but the failure did not repeat, so its cause is not proven.
+
+## Seed 14 of the lifecycle schedules fails
+
+`TestHistoryAndUploadsExpireExactlyThroughFaults/seed=14`, which needs `-lifecycle.seed-count 16`, failed in every run: nothing had expired at its end. It is open.
+
+The test simulates days by moving the wall and boot clocks. In this seed all nodes crash within seconds of both moves. In three traced runs, control then recorded the first two days as a step of the cluster time,
+and the day's passes ran with that history. A step counts toward no rule, as `docs/operations.md` says of an outage of control, so there the test expects too much.
+
+One further run recorded those two days as elapsed time, and still expired nothing. That is unexplained. A guess is a pass that ran before the history had the new time, and counted as the pass of that day, which would delay an expiry by one day.
+A guard against such a pass never triggered in the three traced runs, and was not kept. Repeating the last round of faults did not help either.
