@@ -371,7 +371,7 @@ Four of the other six expect a promise that this release has changed on purpose.
 
 | Script's subject | Why it fails unchanged | Adapted copy |
 | --- | --- | --- |
-| `safe-to-stop` with two full index drives | The range now refuses PUTs from its second full voter on. | Passes: the PUT gets `index_full`, a DELETE succeeds, and no approved stop fails the PUTs. It also passes with one full voter. |
+| `safe-to-stop` with two full index drives | The range now refuses PUTs from its second full voter on. | Passes: the PUT gets `index_full`, a DELETE succeeds, and `safe-to-stop` refuses the third site. It also passes with one full voter. |
 | Guards in an outage | `maintenance` must now precede `safe-to-stop`. | Passes for a machine without a vote, an index voter and a control voter, with a PUT and a GET during each stop. |
 | Retirement of a removed replica | The only absent voter is replaced after 5 minutes, and the script waits for 80 s. | Passes with `voter_replacement_delay=2s`. |
 | Return of one of two killed sites | That needs an attestation now. | Passes with the command that health prints. If only the voters are killed, it passes unaided with `permanent_witnesses`, and **still needs the attestation by default**, as the README says. |
@@ -383,7 +383,7 @@ Four of the other six expect a promise that this release has changed on purpose.
 | `scripts/run-long-tests upgrade` at `d4641ada` | Both tests pass, with 75,381 operations in the history. The latency objective was missed at 300 PUT/s on these cores; the test does not require it. |
 | 0.4.0 writes a checkpoint and a log. All index directories are deleted, and this release recovers them. It then runs `undelete`, reaches version 6, encrypts, and recovers again. | Every object, version and listing, and an access key of 0.4.0, was right after each step. |
 | The same data is upgraded first. `undelete` reverses deletions of 0.4.0, and a recovery without a site follows. | The same |
-| The seven archives of 0.1.0 to 0.4.0, in virtual time | All open. |
+| The seven archives of 0.1.0 to 0.4.0, and the new one that `b6e265d1` wrote, in virtual time | All open; the new one in 50 of 50 runs under load. |
 | ceph/s3-tests at `bd0436a4` and at `c3759d37`, on nine processes | 305 of 305, 53 of 53, and 17 of 18 on policies, both times |
 
 `test_head_object_404_with_policy_prefix` stays failing. A 404 would disclose nothing that a listing does not. But the gateway would have to execute a request that no policy allows, and
@@ -391,7 +391,7 @@ Four of the other six expect a promise that this release has changed on purpose.
 
 **Formats.** The record of a job had no version, and has one now. The table of formats lacked feeds, jobs, name tables, the origin of a copy, and version 2 of the index's commands.
 The test of the new archive detects a changed version of envelopes and of name tables, and a changed prefix of feeds and of jobs. It first missed the last one, because a job without its record finds its copies at the target.
-A name table is written only for 1.2 MB of encrypted records, which take 2.6 MB with parity. The first archive had 7.5 MB, because that ciphertext shared its parity with 5 MiB of zeros.
+A name table is written only for 1.2 MB of encrypted records, which take 2.6 MB with parity. The archive has 4.3 MB. A first attempt had 7.5 MB, because that ciphertext shared its parity with 5 MiB of zeros.
 
 **No real Kafka broker was tested**, because neither Debian 12 nor conda-forge offered one. The mock cluster of librdkafka 2.14.1, which shares no code with the product's client, took its place with three brokers and six partitions.
 One broker stopped and its leaderships moved, all stopped for 40 s, and five Produce requests then got errors. librdkafka's consumer read all 1,091 events in the order of their keys, and 3 duplicates.
