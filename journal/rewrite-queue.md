@@ -89,3 +89,12 @@ the second batch also let the first nodes take the work of the others, which was
 - Drives have no minimum rate beyond the tenth of their time that repacking always gets.
 - Maintainers still measure the extents of their own groups, and choose the reasons.
 - No run of real processes had more than 12 nodes, or outputs of the full size.
+
+## The end of a backlog
+
+In the [outage benchmark](working-without-a-site.md#the-full-benchmark), 46 nodes re-encoded 2,360 small extents within 94 s, and then needed another 150 s for the last 75, which held about 1.7 GB.
+Those were outputs of erasures in the outage, of about 30 MB each, so a batch of 32 inputs was nearly a full extent. Five nodes each rewrote 430 to 770 MB at about 6 MB/s. Most of the others had rewritten about 50 MB, and were idle.
+I first suspected the pacers, and then the leader's listing. The goroutine profiles showed idle nodes that asked for work.
+
+A batch for re-encoding or erasure is now limited to one worker's part of the listed backlog, but to no less than 64 MiB, because small outputs are copied again by a merge. A backlog of a full extent per node is not affected.
+In `TestEndOfAnUrgentBacklogIsSharedByTheNodes`, the first of 30 nodes took 26 of 60 inputs, and each now takes two.

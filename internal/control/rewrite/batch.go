@@ -11,6 +11,9 @@ import (
 // to collect, whatever its size. The small outputs are merged later.
 const maxUrgentInputCount = 32
 
+// minSharedBatchBytes bounds the division of a backlog, because the outputs of small batches are copied again by a merge.
+const minSharedBatchBytes = 64 << 20
+
 // batch is the inputs whose records share an output.
 type batch struct {
 	// reason is COMPACT, REENCODE, ERASE or PACK. A batch of the last kind also takes inputs with the reason MERGE.
@@ -42,6 +45,19 @@ func getBatchReason(reason clusterpb.RepackReason) clusterpb.RepackReason {
 		return clusterpb.RepackReason_PACK
 	}
 	return reason
+}
+
+// limitBatchBytes lowers outputBytes to a worker's part of rows, for the reasons whose backlog delays full redundancy or
+// an erasure. A few workers would otherwise take the end of a backlog in full batches, while the others are idle.
+func limitBatchBytes(reason clusterpb.RepackReason, rows []*clusterpb.Extent, outputBytes uint64, workerCount float64) uint64 {
+	if reason != clusterpb.RepackReason_REENCODE && reason != clusterpb.RepackReason_ERASE {
+		return outputBytes
+	}
+	var backlogBytes uint64
+	for _, row := range rows {
+		backlogBytes += countLiveBytes(row)
+	}
+	return min(outputBytes, max(uint64(float64(backlogBytes)/workerCount), minSharedBatchBytes))
 }
 
 // selectBatch returns the next batch from rows, which are due and have one batch reason. It has no inputs if the rows

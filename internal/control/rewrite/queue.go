@@ -167,7 +167,7 @@ func (q *Queue) selectInputs(view View, filter *rowFilter, nodeID uint32, reason
 		for ; attemptCount > 0 && outputBytes > minOutputBytes; attemptCount-- {
 			outputBytes = max(outputBytes/OutputSizeFactor, minOutputBytes)
 		}
-		selected := selectBatch(reason, rows, outputBytes, func(row *clusterpb.Extent) bool {
+		selected := selectBatch(reason, rows, limitBatchBytes(reason, rows, outputBytes, countWorkers(view.Map)), func(row *clusterpb.Extent) bool {
 			return view.NowMs-row.SealedMs >= 2*settings.RepackAgeMs || row.SealedMs > view.NowMs
 		})
 		if len(selected.inputs) > 0 {

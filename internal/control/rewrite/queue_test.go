@@ -298,3 +298,21 @@ func TestNodesShareABacklogEvenly(t *testing.T) {
 		}
 	})
 }
+
+// The backlog would fill two batches of the default size.
+func TestEndOfAnUrgentBacklogIsSharedByTheNodes(t *testing.T) {
+	const nodeCount, extentCount, recordBytes = 30, 60, 30 << 20
+	for _, reason := range []clusterpb.RepackReason{clusterpb.RepackReason_REENCODE, erase} {
+		runWithQueue(t, nodeCount, 1, func(f *fixture) {
+			f.addExtents(1, reason, extentCount)
+			for _, row := range f.rows[1] {
+				row.RecordBytes = recordBytes
+			}
+			for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
+				if inputCount := len(f.leaseBatch(nodeID).Inputs); inputCount != extentCount/nodeCount {
+					t.Fatalf("node %d gets %d inputs for %v, expected %d", nodeID, inputCount, reason, extentCount/nodeCount)
+				}
+			}
+		})
+	}
+}
