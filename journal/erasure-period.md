@@ -72,6 +72,14 @@ delays that the settings impose. A test deletes an object from a new extent at t
 The first formula missed that an extent's quarantine lasts 10 s even if the setting is 0. The cycle had the same error: an eighth of a short
 period is less than those 10 s and the rounds, so the cycle now leaves at least their sum.
 
+## The rounds of collection used the time for rewrites
+
+The cycle left the larger of two amounts: two quarantines plus an eighth of the rest, or the delay of the collection. With the period of 120 s in the [outage benchmark](working-without-a-site.md#the-full-benchmark),
+four rounds took 12 of that eighth's 12.5 s. An idle cluster hides that, because the second quarantine is rarely needed. Behind the 2 GB of a peak day, deleted objects stayed for 123 s.
+
+The cycle is now 7/8 of what the whole delay leaves: 77 s instead of 87.5 there, and 3.5 minutes less by default. With [smaller batches](rewrite-queue.md#the-end-of-a-backlog) as well, the objects stayed for 99 s.
+The cycle explains 10.5 s of that by calculation; the two changes were not measured apart. `TestSetAsideStoreIsErasedOnlyWhileDeletionsAreAllowed` waited 30 s for a deadline of 18.5 s that follows from the cycle. It now waits 10 s beyond the deadline.
+
 ## Not done
 
 Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.

@@ -58,7 +58,7 @@ Each figure is from one run of real processes on four cores that other work shar
 | Deleted objects of the outage, with `erasure_period=60s` | Present after 120 s | Gone within 60 s |
 | Machines of 28 that may stop, with 18+18 | None | All, by `maintenance`, in 0.1 to 5.4 s each |
 
-`go run ./test/measure outage` combines them under load. Its defaults need 32 cores, and were not run. These runs had `-day 10s` and `-memory-limit 256MiB`:
+`go run ./test/measure outage` combines them under load. Its defaults were run [later](#the-full-benchmark). These runs had `-day 10s` and `-memory-limit 256MiB`:
 
 - A: `-ending replace -nodes-per-site 7 -drives-per-node 3 -repack-group-width 0 -preload 300MB -rate 30 -peak-rate 400 -range-write-limit 40 -failed-drives 2 -added-nodes-per-site 1`
 
@@ -87,3 +87,16 @@ Convergence was **missed** too: five minutes after the return, 1,053 extents of 
 A batch was bounded only by bytes, so one node had leased the whole backlog, and scanned its inputs one at a time before it wrote anything. Control's leader also changed four times in that period.
 With `extent_max_bytes=1MiB`, and that node paused until its lease expired, the count fell from 934 to 297 in 73 s. An urgent batch now has at most 32 inputs, which only `TestBacklogOfSmallExtentsIsSharedByTheNodes` has checked.
 The run was ended after 20 minutes, so **its history was not checked** either. The scenario now also checks the history before the outage ends.
+
+## The full benchmark
+
+The program used to skip its read-backs when a step failed. It now continues, and `-output-dir` keeps the logs and the history. Runs D and E had its defaults and `-step-timeout 5m`:
+42 and then 46 processes, 10 GB of preload, 30 days of 30 s at 200 PUT/s, and a peak day at 4,000. They had **12 cores instead of 32**, with data in memory, on a machine whose other cores had a load average of 100 to 300.
+
+In run D, with `-ending return`, all three checks of the history passed: in the outage, after it, and without another site and a drive. The last had 1,011,627 operations and 403,178 keys. Three targets were missed.
+
+- **Deleted objects stayed for 123 s.** [The cycle left no time for rewrites](erasure-period.md#the-rounds-of-collection-used-the-time-for-rewrites), and the peak day's were ahead in the queue.
+- **It had not converged after 301 s.** Batches of 32 inputs worked: 2,438 two-site extents fell to 75 within 94 s. [Five nodes took the rest](rewrite-queue.md#the-end-of-a-backlog), until about 245 s.
+  `ERASURE_OVERDUE` then remained. With a period of two minutes, all 400,000 objects are compared with the index every 87 s, and the finding listed extents to measure and to rewrite in many groups. I did not find its limit.
+- **Four of the five minutes after the return were late:** 96.0%, 89.0%, 67.3% and 79.7% of the PUTs were in time. Every minute of the outage passed. About one core was idle in the first late minute, and two to four in the others.
+  Ranges moved 65 to 131 times a minute, and I took goroutine profiles in the worst minute. The cause was not established.

@@ -42,10 +42,9 @@ func ComputeMinErasurePeriodMs(settings *clusterpb.Settings) int64 {
 }
 
 // ComputeErasureCycleMs returns the time after which an extent or a store is examined again. The rest of
-// erasure_period holds two quarantines, and an eighth of what they leave for the work and for outages. With a short
-// period, it holds at least the delay of the collection.
+// erasure_period holds the delay of the collection, and an eighth of what that leaves for the work and for outages.
 func ComputeErasureCycleMs(settings *clusterpb.Settings) int64 {
-	return min((settings.ErasurePeriodMs-2*settings.QuarantinePeriodMs)/8*7, settings.ErasurePeriodMs-computeErasureDelayMs(settings))
+	return (settings.ErasurePeriodMs - computeErasureDelayMs(settings)) / 8 * 7
 }
 
 // ComputeErasureCutoff returns the cluster time before which all deletions are due for erasure at nowMs. It is

@@ -209,7 +209,10 @@ func TestSetAsideStoreIsErasedOnlyWhileDeletionsAreAllowed(t *testing.T) {
 		f.deleteObject(erasedKey)
 		f.setSuspensionReason("a replica is contradicted")
 		f.startErasure()
-		time.Sleep(30 * time.Second)
+		// The store is overdue after the part of erasure_period that follows the cycle.
+		const reportDelay = 10 * time.Second
+		settings := f.Node(0).Control.Map().Settings()
+		time.Sleep(cluster.Duration(settings.ErasurePeriodMs-cluster.ComputeErasureCycleMs(settings)) + reportDelay)
 		f.requireRemainingKinds("set_aside_stores")
 		if paths, err := filesearch.FindText(disk, setAside, erasedText); len(paths) == 0 {
 			t.Fatalf("%s lost its rows while deletions were suspended: %v", setAside, err)
