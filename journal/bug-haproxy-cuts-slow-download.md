@@ -29,5 +29,5 @@ The limit needs to cover only the bytes that are not sent yet, and not those in 
 With 131072 and without `tune.sndbuf.client`, the same download had 17.0 MB/s, and one that was read at 8.5 KB/s for 130 s completed (one run each).
 The file drops its limit only if the operator defines `HAS_NOTSENT_LOWAT`, because a forgotten sysctl would bring this bug back.
 
-HAProxy 3.2 sets the same socket option itself, with `tune.notsent-lowat.client`, and the file uses that from this version on. The directive's name and argument were compared with HAProxy's manual and parser. Only 2.6 was available, so **that branch has not run**.
+HAProxy 3.2 sets the same socket option itself, with `tune.notsent-lowat.client`, and the file uses that from this version on. With HAProxy 3.2.0 and no sysctl, `test/loadbalancer` and the reproductions of the download rate and of this bug passed, once each. CI has only 2.6.
 For earlier versions no setting of the file suffices: 5 MB/s at 100 ms needs a send buffer of over 500 KB, and [buffers of 512 KiB in total](bug-proxies-cut-slowest-downloads.md) cut 19 of 32 slow downloads.

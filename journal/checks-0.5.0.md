@@ -376,7 +376,7 @@ Four of the other six expect a promise that this release has changed on purpose.
 | Retirement of a removed replica | The only absent voter is replaced after 5 minutes, and the script waits for 80 s. | Passes with `voter_replacement_delay=2s`. |
 | Return of one of two killed sites | That needs an attestation now. | Passes with the command that health prints. If only the voters are killed, it passes unaided with `permanent_witnesses`, and **still needs the attestation by default**, as the README says. |
 | Age of noncurrent versions | The script steps only the wall clocks by a day, and the cluster time ignores such steps. Its setup therefore timed out before the check. | Passes with `boot_clock_offset_ms`, which simulates elapsed time. |
-| Download rate behind HAProxy 2.6 | **It is still 2.2 MB/s without the sysctl.** | Passes with the sysctl, and a download at 8.2 KB/s then completes. [HAProxy 3.2 needs none](bug-haproxy-cuts-slow-download.md#cost), but was not run. |
+| Download rate behind HAProxy 2.6 | **It is still 2.2 MB/s without the sysctl.** | Passes with the sysctl, and a download at 8.2 KB/s then completes. [HAProxy 3.2 needs none](bug-haproxy-cuts-slow-download.md#cost), and passes. |
 
 | Check | Result |
 | --- | --- |
