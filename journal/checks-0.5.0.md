@@ -464,3 +464,75 @@ and the day's passes ran with that history. A step counts toward no rule, as `do
 
 One further run recorded those two days as elapsed time, and still expired nothing. That is unexplained. A guess is a pass that ran before the history had the new time, and counted as the pass of that day, which would delay an expiry by one day.
 A guard against such a pass never triggered in the three traced runs, and was not kept. Repeating the last round of faults did not help either.
+
+## The last histories, and an erasure with a master key
+
+The extended checker of ["Histories with the feed, locks and replication"](#histories-with-the-feed-locks-and-replication) was not kept, so it was written again. It shares no code with the product.
+**Nine histories with 1,047,758 requests showed no loss and no wrong answer.** Of those requests, 77,919 found their gateway down and were never sent. All ran on real processes, with 20 ms between sites, on four saturated cores.
+
+| Page | Promises that the checker verifies |
+| --- | --- |
+| Durability | P1 to P4. A write that got 4xx or `SlowDown` has no effect, and any other failed write has at most one. A truncated body is a correct prefix. One site alone acknowledges nothing. |
+| Feed | The events of a key are exactly the changes of a linearization of that key. A live reader, a later one and three partitions agree. No watermark passes an unread change, and there is no gap. A webhook that fails 13% of its requests gets every event, signed and in order per key. |
+| Versioning | Versions, markers and expiry by a tag. No deletion removes a version under a retention or a hold, also in a race. No retention is shortened or lost. |
+| Backup | The target has every version with its bytes and tags, by the reported recovery point. Replicated deletions arrive, and `restore` gives the source's order. An inventory has each lasting version once, and its `feedCursor` precedes what it misses. |
+| Security | Objects are reported as encrypted, and stay readable after a rotation of the master key. A revoked key is refused. |
+| Erasing | See [the search of the drives](#the-search-of-the-drives). |
+
+| Commit | Faults | Requests | Feed events | Keys and versions read back |
+| --- | --- | --- | --- | --- |
+| `c387cb96` | 17 kinds; no deletions replicated | 110,190 | 27,344 | 12,534 |
+| `c387cb96` | Upgrade; no deletions replicated | 163,656 | 7,282 | 18,270 |
+| `2029ed22` | 20 kinds on two cells; 193 ranges, 81 of them moved | 93,873 | 18,970 | 9,438 |
+| `2029ed22` | Power losses, leader changes, missed splits and wrong clocks; 272 ranges | 107,089 | 24,508 | 12,031 |
+| `2029ed22` | Upgrade | 114,421 | 7,611 | 11,572 |
+| `0c660628` | 19 kinds with the 18+18 code | 115,808 | 24,470 | 11,705 |
+| `7e3908e5` | 30 power losses, 11 of them of all nodes, and crash points; 174 ranges | 120,886 | 19,974 | 12,267 |
+| `7e3908e5` | Upgrade | 112,892 | 5,114 | 11,611 |
+| `7e3908e5` | 19 kinds | 108,943 | 23,224 | 10,858 |
+
+An upgrade goes from 0.4.0 site by site, rolls back, upgrades again to cluster version 6, creates the master key, enables the features, and continues with faults. All nodes lose power once with both releases, and once just after the hold of the version is released.
+
+| Promise | Evidence |
+| --- | --- |
+| P1 durability | 252,709 acknowledged writes, and 269,496 bodies compared with what was sent. 66 power losses of a node, a site or all nodes; emptied drives, bit rot, damaged indexes and restored sites. Each run read everything back without a site and a data drive, and six read it again after the loss of an index drive too. |
+| P2 consistency | Every key had a linearization, and no search reached its limit. That includes 2,774 writes with an unknown outcome. None of 75,046 refused writes took effect. |
+| P3 listing | 87,955 pages, each key of which is a read in that linearization, while one range split into as many as 272. No page repeated or skipped a key. |
+| P4 site outage | 264,587 requests during single faults that must be masked, including 8 power losses, 3 partitions, 2 pauses and 27 upgrades or rollbacks of a site. On the unaffected gateways no read failed, and five writes got the documented refusals below. With two sites down, 1,202 requests included no acknowledged write. |
+
+### Checks of the checker
+
+It found all 71 planted violations. One was missed at first: the removed event of an expiry that a PUT followed without a read between them, which no client can observe. The plant now removes the last event of a key.
+
+**The first model of a power loss was too weak.** It shut down one loop filesystem per node, as the earlier histories did. A binary without `O_DSYNC` and `fdatasync` on the data drives *passed* a power loss of all nodes, because a completed `O_DIRECT` write was already in the image.
+Now each drive and index has its own image on an outer filesystem, whose page cache acts as the disk's volatile cache, and the outer one is shut down first. That binary then lost acknowledged objects, and the checker reported it. Only the three runs at `7e3908e5` had this model. Neither model tears a write.
+
+It raised 18 false alarms. After each correction, the same record passed.
+
+| Count | Alarm | Cause |
+| --- | --- | --- |
+| 12 | `Date` was up to 10 s old. | It equals `Last-Modified` [until that date is final](final-write-times.md). The checker now verifies that no later write has a final date. |
+| 4 | The deletion of a version with a retention got `SlowDown`. | The gateway could not confirm that the retention had ended, as the manual states. |
+| 1 | A copy got `SlowDown` with `concurrent_change`. | It raced with two changes of the bucket's versioning, and with overwrites. |
+| 1 | A key had no linearization. | An unknown PUT took effect and expired. The search took later reads first, and so passed the time in which the rule was enabled. |
+
+### The search of the drives
+
+Two erasures ran at `c387cb96` with a master key, two feeds, a failing webhook, a replication to a second cluster, and two inventories, whose files were deleted as the runbook says. The objects were small, large, multipart, aborted, overwritten, copied and hidden by markers.
+The second run added objects that 0.4.0 wrote in clear text, and 150 MB of other objects, so that repacked extents had name tables. A site was down during its deletions, and pairs of nodes were killed during its erasure, which took 118 s.
+`test/filesearch/forensics` searched every file of every node, with the master key.
+
+| Searched for | Found before | Found after |
+| --- | --- | --- |
+| 40 names and 40 tags, in each run | All | None |
+| 46 wrapped keys, in each run | All | None |
+| The bytes of 44 encrypted objects and parts, in each run | 43 with the master key, none in clear text | None |
+| Their 40 values of user metadata | None in clear text | None |
+| 20 objects of 0.4.0: names, tags and metadata; the bytes of their 22 writes | All; 21 | None |
+| 7 and 6 secrets: access keys, destinations and the master key | None | None |
+| A secret key from before the master key | In clear text, as the manual warns | None |
+| 40 objects and uploads that were kept: names, and bytes with the master key | All | All |
+
+The one missing body of each kind was not examined; the workload overwrites some objects long before the search.
+
+The histories did not cover Kafka, policies and sessions, default retentions, the bypass of governance, Parquet, gaps in a feed, overload, or a metadata recovery.
