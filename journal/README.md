@@ -343,6 +343,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An ended retention was refused as locked](bug-ended-retention-was-refused-as-locked.md)
 - [An erasure was complete while names remained](bug-erasure-left-names-behind.md)
 - [A replication forgot a version that it had skipped](bug-replication-forgot-a-skipped-version.md)
+- [A late request reverts the tags of a replicated version](bug-late-request-reverts-replicated-tags.md) (open)
 - [A search for many extents never began](bug-large-index-search-never-began.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)

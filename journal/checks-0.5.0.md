@@ -536,3 +536,22 @@ The second run added objects that 0.4.0 wrote in clear text, and 150 MB of other
 The one missing body of each kind was not examined; the workload overwrites some objects long before the search.
 
 The histories did not cover Kafka, policies and sessions, default retentions, the bypass of governance, Parquet, gaps in a feed, overload, or a metadata recovery.
+
+## A second check of replication, policies and undelete
+
+There were two finds: [a late request reverts replicated tags](bug-late-request-reverts-replicated-tags.md), which is open, and [a replication ignored a `Deny` of two actions](bug-jobs-bypassed-a-deny.md).
+Each row ran once at `7e3908e5`, on clusters of nine processes without added latency, on six busy cores.
+
+| Check | Result |
+| --- | --- |
+| About 3,000 writes, changes of tags and deletions in two buckets, of which one replicated its deletions. The target was down, slow, failing at random, late, and failing for single keys. Gateways were killed, once all of them, and `undelete` ran twice. | Of 1,688 versions, one had outdated tags. Only the ten keys that were listed as failed lacked versions. |
+| Then all metadata was lost under load and recovered, and the target began to accept the older versions that it had refused. | The restoration of the next row had all 2,207 versions of the source in their order, with their tags and metadata. The recovery's verification had also corrected the outdated tags. |
+| Then two sites were destroyed under load, and "After the loss of two sites" was followed, without repeating deletions. The restoration was killed once, and so was its gateway, while a fifth of the backup's answers were errors. | It also had the 94 later versions from before the reported recovery point. A new target was accepted, but so was the old one, and the runbook now says why not to use it. |
+| Ten `Deny` statements, each in a key, a session and a bucket policy, against the feed, listening, notifications, inventories and replication | The find above. A lifecycle rule needs no right to delete, which the manual now states. |
+| Random writes and deletions, an `undelete` to an earlier time, more writes, the deletion of all keys, and a second `undelete`; with versioning, without it, and with it enabled in between | All 176 keys that had an object at `--time` got it back. |
+| A private authority in `SSL_CERT_FILE`, for a target, a webhook, an identity provider and `restore` | All four worked. Without it, the target, the provider and `restore` failed with the cause in the message or the log; `restore` took 69 s to say so. The system's store and Kafka were not tried. |
+| The manual's example of OpenID Connect with the AWS CLI, its thumbnail worker, and `mc watch` | All worked. |
+| OpenTofu 1.11.5 with the AWS provider 6.46.0: a tagged, encrypted and locked bucket with a policy, a notification, a replication and an inventory | The next plan was empty. |
+
+The new target had 1,404 versions for the 1,398 of its source. The six were not examined; concurrent scans can copy a version twice if its predecessor has the same ETag.
+A review of the fix of delegated snapshots found nothing. At `647cd4c3`, ceph/s3-tests passed 53 of 53 on locks and encryption, and the same 17 of 18 on policies.

@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -80,15 +82,18 @@ func TestPersistentServerErrorOfOneKeyBlocksNoOther(t *testing.T) {
 	})
 }
 
-// delayDeletions answers each DELETE with 504. The returned channel yields a function that forwards the first one.
-func (f *fixture) delayDeletions() <-chan func() {
+// delayRequests answers each request of method with 504. The returned channel yields a function that forwards the first one.
+func (f *fixture) delayRequests(method string) <-chan func() {
 	delayedRequests := make(chan func(), 1)
 	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if r.Method != http.MethodDelete {
+		if r.Method != method {
 			next.ServeHTTP(w, r)
 			return
 		}
 		delayed := r.Clone(f.ctx)
+		if r.ContentLength > 0 {
+			delayed.Body = io.NopCloser(bytes.NewReader(require(io.ReadAll(r.Body))(f)))
+		}
 		select {
 		case delayedRequests <- func() { next.ServeHTTP(httptest.NewRecorder(), delayed) }:
 		default:
@@ -104,7 +109,7 @@ func (f *fixture) checkLateDeleteMarker(newContent string) {
 	f.addDestination(0, false)
 	f.startReplication(withMarkers)
 	f.waitForRecoveryPoint()
-	delayedRequests := f.delayDeletions()
+	delayedRequests := f.delayRequests(http.MethodDelete)
 	f.deleteObject(source, "key", nil)
 	sendDelayedRequest := <-delayedRequests
 	f.putObject(source, "key", newContent)
@@ -124,13 +129,48 @@ func TestLateDeleteMarkerHidesNoNewVersionWithSameETag(t *testing.T) {
 	t.Run("replication", func(t *testing.T) { runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1") }) })
 }
 
+// revertTagsWithLateRequest lets the target apply a change of tags after a later one.
+func (f *fixture) revertTagsWithLateRequest() {
+	f.putObject(source, "key", "1")
+	f.addDestination(0, false)
+	f.startReplication(withoutMarkers)
+	f.waitForRecoveryPoint()
+	delayedRequests := f.delayRequests(http.MethodPut)
+	require(0, f.putTag(source, "key", nil, "old"))(f)
+	sendDelayedRequest := <-delayedRequests
+	f.interceptor.Store(nil)
+	require(0, f.putTag(source, "key", nil, "new"))(f)
+	f.waitForRecoveryPoint()
+	sendDelayedRequest()
+}
+
+func TestLateRequestRevertsNoTags(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has .*state=old"\], expected .*state=new`})
+	t.Run("replication", func(t *testing.T) {
+		runWithCluster(t, func(f *fixture) {
+			f.revertTagsWithLateRequest()
+			f.expectEqualToSource(f.restore())
+		})
+	})
+}
+
+func TestVerificationCorrectsTagsThatALateRequestHasReverted(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.revertTagsWithLateRequest()
+		require(adminapi.VerifyReplication.Call(f.ctx, f.admin, adminapi.BucketRequest{Bucket: source}))(f)
+		f.waitForJob("verification", "a corrected version", func(job adminapi.Job) bool { return job.Counts["retagged_versions"] == 1 })
+		f.expectEqualToSource(f.restore())
+	})
+}
+
 func (f *fixture) checkLateVersionDeletion(restartsGateways bool) {
 	f.setVersioning(source, types.BucketVersioningStatusEnabled)
 	versionID := f.putObject(source, "key", "1")
 	f.addDestination(0, true)
 	f.startReplication(withoutMarkers)
 	f.waitForRecoveryPoint()
-	delayedRequests, deletionTime := f.delayDeletions(), time.Now()
+	delayedRequests, deletionTime := f.delayRequests(http.MethodDelete), time.Now()
 	time.Sleep(time.Second)
 	f.deleteObject(source, "key", versionID)
 	sendDelayedRequest := <-delayedRequests
