@@ -71,4 +71,4 @@ A restoration takes a HEAD, a read of the tags, a GET and a PUT in sequence for 
 
 - A batch ends with its slowest key, so one large object or one very hot key delays the other keys of its partition.
 - A new verification starts with an empty failure list, so the keys that the former one had listed are unlisted until it reaches them.
-- A request that timed out can still take effect after a later one. A late delete marker hides a live object at the target until the next verification, and [a late write leaves outdated tags](bug-late-request-reverts-replicated-tags.md).
+- A request that timed out can still take effect after a later one. A late delete marker hides a live object at the target until a recheck or a verification, and [a late write leaves outdated tags](bug-late-request-reverts-replicated-tags.md).

@@ -1,6 +1,6 @@
 # A late request reverts the tags of a replicated version
 
-**This bug is open.** No version is lost, and a verification corrects the tags.
+**This bug is open.** No version is lost. A recheck normally corrects the tags within minutes, and a verification always does.
 
 ## Found
 
@@ -20,9 +20,9 @@ On real processes, each case failed in two of two runs, and passed when the prox
 | Option | Verdict |
 | --- | --- |
 | Restore the oldest copy of a version | Rejected. A later copy also replaces a damaged one, and it receives the later changes of tags. |
-| Verify a key again some minutes after a write with an unknown outcome | Not built. It shortens the error, but a restart forgets the keys unless the task stores them, and an overload of the target makes that list long. |
+| **Verify a key again after a request with an unknown outcome** | Built, and it also corrects a late delete marker. The checks follow after 15 s, 1, 4 and 16 minutes, each in the next round of retries; a signature is valid for 15 minutes. A 503 counts as a refusal, so an overload adds no key. The list has at most 20,000 keys and is not stored, so a restart or the end of a scan forgets it. |
 | Store a counter of the changes of tags with each copy | Not built. It changes the format of the copies, and decides only between two copies, so the first case remains. |
 
 ## Test
 
-`TestLateRequestRevertsNoTags` is marked as an expected failure. `TestVerificationCorrectsTagsThatALateRequestHasReverted` checks the remedy. Both use the first case.
+`TestLateRequestRevertsNoTags` is marked as an expected failure. `TestVerificationCorrectsTagsThatALateRequestHasReverted` checks the remedy. Both use the first case. `TestRecheckCorrectsTagsThatALateRequestHasReverted` and `TestRecheckCorrectsALateDeleteMarker` check the first recheck; no test waits for the later ones.

@@ -91,6 +91,9 @@ func (w *worker) applyDueDeletions(ctx context.Context, events []feed.Event, sta
 		}
 	}
 	_, err := w.synchronizeKeys(ctx, batch)
+	if err == nil {
+		err = w.retryFailures(ctx) // The remaining events can wait for a day.
+	}
 	if err == nil && len(remaining) > 0 && !timing.Sleep(ctx, deletionPollInterval) {
 		err = ctx.Err()
 	}

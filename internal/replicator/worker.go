@@ -27,6 +27,10 @@ const (
 	// check of its versioning, so an outage lists no key.
 	maxTargetFailures    = 16
 	failureRetryInterval = time.Minute
+	// The delay of a recheck grows fourfold. The last exceeds the 15 minutes for which a target accepts the signature of a late request.
+	firstRecheckDelay = 15 * time.Second
+	lastRecheckDelay  = 16 * time.Minute
+	maxRechecks       = 20_000
 )
 
 // rejectionCodes are the errors of a target that cannot store a version as it is.
@@ -47,10 +51,17 @@ type worker struct {
 	destination destination.Destination
 
 	lastFailureRetry time.Time
+	rechecks         map[string]recheck
+}
+
+// recheck schedules the verification of a key for which a request had an unknown outcome, and can therefore still undo a later one.
+type recheck struct {
+	failureTime time.Time
+	delay       time.Duration
 }
 
 func (r *replication) newWorker(ctx context.Context, task *jobs.Task) (*worker, error) {
-	w := &worker{replication: r, task: task, lastFailureRetry: time.Now()}
+	w := &worker{replication: r, task: task, lastFailureRetry: time.Now(), rechecks: map[string]recheck{}}
 	if err := w.refreshTarget(); err != nil {
 		return nil, err
 	}
@@ -132,6 +143,9 @@ func (w *worker) runRound(ctx context.Context, pending []*keyWork) (result round
 			mutex.Lock()
 			defer mutex.Unlock()
 			work.failureCount++
+			if _, hasRecheck := w.rechecks[work.key]; hasUnknownOutcome(err) && (hasRecheck || len(w.rechecks) < maxRechecks) {
+				w.rechecks[work.key] = recheck{time.Now(), firstRecheckDelay}
+			}
 			switch {
 			case err == nil:
 				w.task.RemoveFailure(work.key)
@@ -161,14 +175,31 @@ func isPersistentFailure(err error, failureCount int, isListed bool) bool {
 	return isRemote && (isListed || failureCount >= maxTargetFailures)
 }
 
-// retryFailures synchronizes the keys of the failure list, if that is due.
+// hasUnknownOutcome reports whether the target may still apply the request that failed with err.
+func hasUnknownOutcome(err error) bool {
+	response, isRemote := errors.AsType[*remoteError](err)
+	return isRemote && response.status/100 != 4 && response.status != http.StatusServiceUnavailable && response.status != http.StatusNotImplemented
+}
+
+// retryFailures verifies the keys of the failure list and those of rechecks, if that is due.
 func (w *worker) retryFailures(ctx context.Context) error {
 	if time.Since(w.lastFailureRetry) < failureRetryInterval {
 		return nil
 	}
 	var batch []*keyWork
-	for key := range w.task.ListFailures() {
+	failures := w.task.ListFailures()
+	for key := range failures {
 		batch = append(batch, &keyWork{key: key})
+	}
+	for key, due := range w.rechecks {
+		if _, isListed := failures[key]; isListed || time.Since(due.failureTime) < due.delay {
+			continue
+		}
+		batch = append(batch, &keyWork{key: key, verifies: true})
+		w.rechecks[key] = recheck{due.failureTime, 4 * due.delay}
+		if due.delay >= lastRecheckDelay {
+			delete(w.rechecks, key)
+		}
 	}
 	_, err := w.synchronizeKeys(ctx, batch)
 	w.lastFailureRetry = time.Now()

@@ -103,7 +103,7 @@ func (f *fixture) delayRequests(method string) <-chan func() {
 	return delayedRequests
 }
 
-func (f *fixture) checkLateDeleteMarker(newContent string) {
+func (f *fixture) checkLateDeleteMarker(newContent string, restoreDelay time.Duration) {
 	f.setVersioning(source, types.BucketVersioningStatusEnabled)
 	f.putObject(source, "key", "1")
 	f.addDestination(0, false)
@@ -116,17 +116,33 @@ func (f *fixture) checkLateDeleteMarker(newContent string) {
 	time.Sleep(5 * time.Second) // The deleter's retries end.
 	sendDelayedRequest()
 	f.interceptor.Store(nil)
+	time.Sleep(restoreDelay)
 	f.expectContents(f.restore(), map[string][]string{"key": {"1", newContent}})
 }
 
+// recheckTimeout covers the first recheck of a key, which waits for a round of the retries of failures.
+const recheckTimeout = 90 * time.Second
+
+func TestRecheckCorrectsALateDeleteMarker(t *testing.T) {
+	runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1", recheckTimeout) })
+}
+
+func TestRecheckCorrectsTagsThatALateRequestHasReverted(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.revertTagsWithLateRequest()
+		time.Sleep(recheckTimeout)
+		f.expectEqualToSource(f.restore())
+	})
+}
+
 func TestLateDeleteMarkerHidesNoNewVersion(t *testing.T) {
-	runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("2") })
+	runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("2", 0) })
 }
 
 func TestLateDeleteMarkerHidesNoNewVersionWithSameETag(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["1" "1" "delete marker"\]\]`})
-	t.Run("replication", func(t *testing.T) { runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1") }) })
+	t.Run("replication", func(t *testing.T) { runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1", 0) }) })
 }
 
 // revertTagsWithLateRequest lets the target apply a change of tags after a later one.
