@@ -555,3 +555,7 @@ Each row ran once at `7e3908e5`, on clusters of nine processes without added lat
 
 The new target had 1,404 versions for the 1,398 of its source. The six were not examined; concurrent scans can copy a version twice if its predecessor has the same ETag.
 A review of the fix of delegated snapshots found nothing. At `647cd4c3`, ceph/s3-tests passed 53 of 53 on locks and encryption, and the same 17 of 18 on policies.
+
+## Thirty days without a site, at full size
+
+`test/measure outage` ran once with each ending, on 12 cores. All six checks of the history and read-backs passed. **Neither run met all targets**; [the entry](working-without-a-site.md#the-full-benchmark) has the misses and two fixes.

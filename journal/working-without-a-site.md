@@ -100,3 +100,12 @@ In run D, with `-ending return`, all three checks of the history passed: in the 
   `ERASURE_OVERDUE` then remained. With a period of two minutes, all 400,000 objects are compared with the index every 87 s, and the finding listed extents to measure and to rewrite in many groups. I did not find its limit.
 - **Four of the five minutes after the return were late:** 96.0%, 89.0%, 67.3% and 79.7% of the PUTs were in time. Every minute of the outage passed. About one core was idle in the first late minute, and two to four in the others.
   Ranges moved 65 to 131 times a minute, and I took goroutine profiles in the worst minute. The cause was not established.
+
+Run E had `-ending replace` and both fixes. Its three checks passed too, the last with 948,066 operations and 379,376 keys. No small PUT or GET failed in the days of either run.
+The return was **not repeated** with the fixes, and the seven scripts were not part of these runs. [The manual](../docs/site-outage.md#measured) has all of E's figures. In D, the busiest cell took 29%, added machines were half full after 28 s, and each approval took at most 6 s.
+
+- **Erasure and convergence passed.** The last two-site extent was gone about 125 s after the new machines started, against 245 s after the return in D. `ERASURE_OVERDUE` cleared at 163 s.
+- **The rebuild missed both targets.** It wrote 6 GB in 49 s, while under 2% of the 12 cores were idle and re-encoding ran beside it, so its rate is presumably that of the processors. I did not find the reads beyond 2.0 per byte.
+- **Two minutes of the rebuild were late** on those saturated cores, **and two of the outage:** 98.7% and 96.9%. Those two passed in D, and three to five cores were idle. They coincide with a test suite on the other cores,
+  but the first also has the erasure of the peak day in more concurrent batches. The runs cannot tell these causes apart.
+- The peak day is in the first minute, which the latency target exempts. Its PUT p99 was 365 ms in D and 397 ms in E.
