@@ -400,6 +400,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Figures of release 0.3.0 on one machine](single-machine-0.3.0.md)
 - [Figures of release 0.3.0 at scale](scaling-0.3.0.md)
 - [What the fixes of 0.4.0 cost](performance-0.4.0.md)
+- [Release 0.5.0 against 0.4.0 on one machine](performance-0.5.0.md)
 - [Photo PUTs at 4,096 connections](photo-put-regression.md)
 - [Placement: groups, allocation and rebalancing](placement.md)
 - [Processor count, TLS and other CPU costs of a PUT](processor-count.md)

@@ -40,7 +40,7 @@ Dropping the old segments at an erasure request would be quicker, but every cons
 
 ## Cost and latency
 
-`go run ./test/measure feed` on 32 idle cores: 57 processes, 378 drives, 20 ms between sites. The latency runs from the modification time, which
+[A later method](performance-0.5.0.md#the-cost-of-a-feature) has replaced the former `go run ./test/measure feed`, which ran on 32 idle cores: 57 processes, 378 drives, 20 ms between sites. The latency runs from the modification time, which
 precedes the commit, to the webhook.
 
 The first version asked for hints every 200 ms. Its readers polled for the next segment at once and then every 50 ms, and checked the retention twice.
