@@ -97,3 +97,23 @@ func TestNoExpiryRetainsAVersionThatTheSameScanExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageDelaysExpiryByItsDurationInWholeDays(t *testing.T) {
+	const ruleDayCount = 30
+	initiated := time.Date(2026, time.January, 1, 12, 0, 0, 0, time.UTC)
+	upload := &indexpb.ListedUpload{Upload: &indexpb.Upload{InitiatedMs: initiated.UnixMilli()}}
+	outageStart := initiated.Add(10 * Day)
+	for outage, expectedDayCount := range map[time.Duration]int{0: 0, 3 * time.Minute: 1, 23 * time.Hour: 1, 25 * time.Hour: 2, 108 * time.Hour: 5} {
+		history := &clusterpb.ClockHistory{ElapsedMs: outageStart.UnixMilli()}
+		history.AddStep(outageStart.Add(outage).UnixMilli())
+		for dayCount := -1; dayCount <= expectedDayCount; dayCount++ {
+			passTime := addDays(initiated, ruleDayCount).AddDate(0, 0, dayCount)
+			history.ElapsedMs = passTime.Add(-outage).UnixMilli()
+			evaluator := Evaluator{Rules: Rules{{Enabled: true, UploadDays: ruleDayCount}}, Now: passTime, ClockHistory: history}
+			if rule, _ := evaluator.EvaluateUpload(upload); (rule != nil) != (dayCount == expectedDayCount) {
+				t.Errorf("after an outage of %s, the pass %d days after the deadline returned rule %v, expected the first expiry after %d days",
+					outage, dayCount, rule, expectedDayCount)
+			}
+		}
+	}
+}

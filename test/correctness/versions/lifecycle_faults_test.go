@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/lifecycle"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
@@ -17,7 +21,8 @@ import (
 var lifecycleSeedCount = flag.Uint64("lifecycle.seed-count", 1, "number of fault schedules of TestHistoryAndUploadsExpireExactlyThroughFaults")
 
 // injectFaultsWithClockOffsets crashes and isolates random nodes, while the wall clocks of each site have its offset.
-func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOffsets [3]time.Duration) {
+// It returns the cluster time that was reached, without the steps that control has recorded, for a rule of one day.
+func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOffsets [3]time.Duration) time.Time {
 	setOffsets := func() {
 		for site, offset := range siteOffsets {
 			f.SetClockOffset(offset, f.ListSite(site)...)
@@ -40,7 +45,33 @@ func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOff
 		}
 	}
 	time.Sleep(45 * time.Second) // A scan that a fault interrupted reaches its timeout, and is repeated.
+	controlClient := f.Node(0).Control
+	discountedTime := controlClient.Map().Header.ClockHistory.DiscountSteps(controlClient.Now(), lifecycle.Day)
 	f.SetClockOffset(0, f.ListNodes()...)
+	f.ResetTime()
+	return discountedTime
+}
+
+// advanceClocksWithoutFaults simulates the elapsed time of each of offsets in turn, and then resets the cluster time.
+func advanceClocksWithoutFaults(f *fixture.Fixture, offsets []time.Duration) {
+	// injectFaultsWithClockOffsets moves the boot clocks back, so the clock history can have steps after its elapsed time.
+	// Such a step prevents every expiry until the elapsed time has passed it.
+	history, bootClockLead := f.Node(0).Control.Map().Header.ClockHistory, lifecycle.Day
+	for _, step := range history.Steps {
+		bootClockLead = max(bootClockLead, cluster.Duration(step.ElapsedMs-history.ElapsedMs)+lifecycle.Day)
+	}
+	setOffsets := func(wallOffset, bootOffset time.Duration) {
+		for _, nodeIndex := range f.ListNodes() {
+			faults := node.Faults{ClockOffsetMs: wallOffset.Milliseconds(), BootClockOffsetMs: bootOffset.Milliseconds()}
+			fixture.RequireNoError(f.T, f.Node(nodeIndex).SetFaults(faults))
+		}
+		time.Sleep(8 * time.Second)
+	}
+	setOffsets(0, bootClockLead)
+	for _, offset := range offsets {
+		setOffsets(offset, bootClockLead+offset)
+	}
+	setOffsets(0, bootClockLead+slices.Max(offsets))
 	f.ResetTime()
 }
 
@@ -88,10 +119,23 @@ func runLifecycleFaults(t *testing.T, seed uint64) {
 		f.RequireContents(history.key, history.written)
 	}
 	// A delete marker expires on the day after the last version that it hides.
-	for _, offset := range []time.Duration{2 * lifecycle.Day, 3 * lifecycle.Day} {
+	offsets := []time.Duration{2 * lifecycle.Day, 3 * lifecycle.Day}
+	deadline, isDue := time.Now().Truncate(lifecycle.Day).Add(2*lifecycle.Day), false
+	for _, offset := range offsets {
 		siteOffsets := [3]time.Duration{offset, offset, offset}
 		siteOffsets[random.IntN(3)] = time.Duration(random.IntN(800)-400) * lifecycle.Day
-		injectFaultsWithClockOffsets(f, random, siteOffsets)
+		isDue = !injectFaultsWithClockOffsets(f, random, siteOffsets).Before(deadline) || isDue
+	}
+	// An offset is a step if control first sees it after a restart, or if the boot clocks of two sites have gone back.
+	if !isDue {
+		t.Logf("control recorded the offsets %v as steps, so no rule is due yet", offsets)
+		for _, history := range histories {
+			f.RequireContents(history.key, history.written)
+		}
+		if listing := f.RequireSuccess(http.MethodGet, "?uploads", "").Body; strings.Count(listing, "<Upload>") != 2 {
+			t.Errorf("the listing of uploads is %s, expected 2 uploads", listing)
+		}
+		advanceClocksWithoutFaults(f, offsets)
 	}
 	for _, history := range histories {
 		f.RequireContents(history.key, history.expected)
