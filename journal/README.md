@@ -134,6 +134,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A late append reported intact shard files as damaged](bug-late-append-reported-damage.md)
 - [Several answers differed from Amazon's in misleading ways](bug-lesser-s3-differences.md)
 - [OpenTofu timed out applying a lifecycle rule](bug-lifecycle-not-returned-as-sent.md)
+- [The lifecycle fault test expected expiry after steps of the cluster time](bug-lifecycle-test-counted-steps.md)
 - [A current version was listed with an earlier time than a noncurrent one](bug-listed-time-decreases.md)
 - [A listing across many ranges never succeeded](bug-listing-across-many-ranges-times-out.md)
 - [Each request during DeleteBucket visited every range](bug-requests-during-bucket-deletion-visit-every-range.md)

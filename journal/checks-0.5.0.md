@@ -455,16 +455,6 @@ Each schedule ran once on four cores, beside other tests at the lowest priority,
 The last run was an attempt to repeat the lasting `ERASURE_OVERDUE`. After the faults, `erase status` listed extents in all 24 groups for 85 s, and no location was left about a minute later.
 That fits a backlog that depends on processor time, but the failure did not repeat, so its cause is not proven.
 
-## Seed 14 of the lifecycle schedules fails
-
-`TestHistoryAndUploadsExpireExactlyThroughFaults/seed=14`, which needs `-lifecycle.seed-count 16`, failed in every run: nothing had expired at its end. It is open.
-
-The test simulates days by moving the wall and boot clocks. In this seed all nodes crash within seconds of both moves. In three traced runs, control then recorded the first two days as a step of the cluster time,
-and the day's passes ran with that history. A step counts toward no rule, as `docs/operations.md` says of an outage of control, so there the test expects too much.
-
-One further run recorded those two days as elapsed time, and still expired nothing. That is unexplained. A guess is a pass that ran before the history had the new time, and counted as the pass of that day, which would delay an expiry by one day.
-A guard against such a pass never triggered in the three traced runs, and was not kept. Repeating the last round of faults did not help either.
-
 ## The last histories, and an erasure with a master key
 
 The extended checker of ["Histories with the feed, locks and replication"](#histories-with-the-feed-locks-and-replication) was not kept, so it was written again. It shares no code with the product.
