@@ -39,4 +39,5 @@ The manual now states the delay. A pass runs at midnight of the cluster time, wh
 ## Test
 
 `TestOutageDelaysExpiryByItsDurationInWholeDays` checks the stated delay.
-All 16 seeds passed. In seeds 1, 6, 7, 9 and 14, no round counted toward the rules, so the test took the second path. Seeds 6, 7 and 9 were not traced.
+All 16 seeds passed twice. In seeds 1, 7, 9 and 14, and once in seed 6, no round counted toward the rules, so the test took the second path. Seeds 6, 7 and 9 were not traced.
+With rules that count steps as age, seed 14 and the test of the delay both fail.
