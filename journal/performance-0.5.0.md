@@ -20,7 +20,9 @@ The budgets are 2 to 5% of the CPU time, but consecutive runs of one commit diff
 | A federation token with a policy | 2% | 0.4 ± 1.0 | -2.9; 3.1; -0.3; 0.4; 0.6; 1.9; -1.0; 2.1; 1.1; -1.0; 0.1; 0.9 |
 | A feed and one webhook | 5% | 2.7 ± 1.2 | -0.5; 3.2; 5.4; 1.0; 3.0; 0.8; 1.8; 2.2; 3.9; 4.0; 4.4 |
 | Encryption | 3% | 1.4 ± 1.3 | 1.0; 3.1; 1.6; 3.4; 2.3; 2.1; 2.7; -3.7; 1.7; 1.1; 0.5 |
+| Encryption at 2,400 PUT/s, one pair on 24 cores | 3% | 3.0 ± 1.1 | 0.4; 2.6; 3.8; 0.9; 3.7; 5.8; 4.6; 1.4; 2.5; 5.2; 2.9; 2.4 |
 
+Encryption costs about 65 to 95 µs per PUT, so its share rises with the rate, at which the other costs per PUT fall. Near the highest rate it is at its budget, and not shown to be below.
 The delivery p99 was 474 to 584 ms. All requests of a run used one session. The first two pairs on the new machine ended with 503s before they enabled a feature, and have no result.
 
 ## Peak rates
@@ -103,5 +105,7 @@ These are single runs of `measure repack -duration 100s`, on a host that withhel
 | Bytes per byte | 1.799 | 2.027 | **2.319** |
 | Drive reads per GET | 1.18 | 1.05 | 1.01 |
 | The same with a site down | No result before my timeout | 1.37 | 1.33 |
+
+The objects of 10 KB miss the target of 2.1, as in 0.4.0. One more run of each version, side by side on busy cores, gave 2.316 and 2.259. Object extents took 2.03 in both. Recovery extents took 9.6 and 7.7 MB, which a run of 36 MB does not dilute.
 
 `BenchmarkLargeStore` with 10 million entries took 145 bytes for each in both versions, so its rows have no envelopes. At that size it reported no ranges, and its GETs did not end within 75 s in either version. The large cell therefore has no new figure.
