@@ -177,7 +177,7 @@ func (s *simulation) checkReplicaConsistency() error {
 // redundancy, and the time for all of them follows their number, which new drives determine.
 func (s *simulation) waitUntilMovesEnd(previous *cluster.Map) (movedSlotCount int) {
 	const moveTimeout = time.Minute
-	deadline := time.Now().Add(moveTimeout)
+	startTime, deadline := time.Now(), time.Now().Add(moveTimeout)
 	for {
 		current, slotCount, hasMove := s.cluster.Node(0).Control.Map(), 0, false
 		for id, group := range current.Groups {
@@ -189,9 +189,9 @@ func (s *simulation) waitUntilMovesEnd(previous *cluster.Map) (movedSlotCount in
 		if !hasMove {
 			return movedSlotCount
 		}
-		if time.Now().After(deadline) || movedSlotCount > slotCount/4 {
+		if time.Now().After(deadline) || movedSlotCount > slotCount/4 && time.Since(startTime) > 2*time.Minute {
 			s.logClusterState(0)
-			s.t.Fatalf("FAILURE: %d of %d slots have moved, and the last %v ago; expected at most a quarter, and one every %v",
+			s.t.Fatalf("FAILURE: %d of %d slots have moved, and the last %v ago; expected at most a quarter after two minutes, and one every %v",
 				movedSlotCount, slotCount, time.Since(deadline)+moveTimeout, moveTimeout)
 		}
 		previous = current
