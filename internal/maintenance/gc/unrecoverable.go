@@ -69,7 +69,7 @@ func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
 	return err
 }
 
-// hasUnsearchedExtent reports an extent that was marked, or whose quarantine has ended, since the last search began.
+// hasUnsearchedExtent reports an extent that was marked or restored, or whose quarantine has ended, since the last search began.
 // Each happens once for an extent, so neither waits for a pause. Until the first search, its readable records lack
 // redundancy and health is critical. Until the second, its files stay, and each scrub repeats their rebuilds.
 func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, err error) {
@@ -79,7 +79,7 @@ func (s *indexSearcher) hasUnsearchedExtent(ctx context.Context) (found bool, er
 	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
 	err = cluster.VisitExtents(ctx, s.Table, query, func(row *clusterpb.Extent) error {
 		searched := s.lastRows[row.Id]
-		isNew := row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && searched == nil
+		isNew := row.State == clusterpb.Extent_SEALED && row.MeasuredMs == 0 && searched.GetState() != row.State
 		hasQuarantineEnded := row.State == clusterpb.Extent_QUARANTINED && searched.GetState() != row.State && isSearchDue(row, s.Clock.Now(), clusterMap)
 		found = found || (isNew || hasQuarantineEnded) && row.Unrecoverable && !cluster.IsRecoveryExtent(row.Id)
 		return nil

@@ -51,3 +51,16 @@ func TestFullSearchBeginsInTimeAndTakesTheUrgentExtentsFirst(t *testing.T) {
 		}
 	})
 }
+
+// A recovery returns quarantined extents to the sealed state.
+func TestRestoredUndecodableExtentWaitsForNoPause(t *testing.T) {
+	runWithExtent(t, func(f *fixture) {
+		f.Table = distantTable{rows: []*clusterpb.Extent{{Id: f.row.Id, State: clusterpb.Extent_SEALED, Epoch: f.row.Epoch, Unrecoverable: true}}}
+		for searchedState, expected := range map[clusterpb.Extent_State]bool{clusterpb.Extent_QUARANTINED: true, clusterpb.Extent_SEALED: false} {
+			searcher := indexSearcher{collector: f.collector, lastRows: map[uint64]*clusterpb.Extent{f.row.Id: {State: searchedState}}}
+			if actual, err := searcher.hasUnsearchedExtent(f.t.Context()); actual != expected || err != nil {
+				f.t.Errorf("after a search in the state %v, the result is %t with error %v, expected %t", searchedState, actual, err, expected)
+			}
+		}
+	})
+}
