@@ -80,6 +80,12 @@ four rounds took 12 of that eighth's 12.5 s. An idle cluster hides that, because
 The cycle is now 7/8 of what the whole delay leaves: 77 s instead of 87.5 there, and 3.5 minutes less by default. With [smaller batches](rewrite-queue.md#the-end-of-a-backlog) as well, the objects stayed for 99 s.
 The cycle explains 10.5 s of that by calculation; the two changes were not measured apart. `TestSetAsideStoreIsErasedOnlyWhileDeletionsAreAllowed` waited 30 s for a deadline of 18.5 s that follows from the cycle. It now waits 10 s beyond the deadline.
 
+## The shorter cycle delayed recovery extents at a period of 30 s
+
+`TestRecoveryExtentsExpireWithinShortErasurePeriod` had a cycle of 10.5 s instead of 12 s. The oldest recovery extent then exceeded 29 s in 15 of 76 runs, and never exceeded 28.3 s in 45 runs with the former cycle.
+No run failed, but the latest start of a quarantine (18.0 s) and the longest quarantine (12.4 s) add up to more than the period. The likely cause is that requested checkpoints shift the phase of the periodic ones; it was not established.
+A period below one minute, which only release 0.3.0 has accepted, therefore keeps the former cycle. The test is unchanged.
+
 ## Not done
 
 Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.

@@ -43,8 +43,15 @@ func ComputeMinErasurePeriodMs(settings *clusterpb.Settings) int64 {
 
 // ComputeErasureCycleMs returns the time after which an extent or a store is examined again. The rest of
 // erasure_period holds the delay of the collection, and an eighth of what that leaves for the work and for outages.
+//
+// A period below minErasurePeriod, which release 0.3.0 has accepted, cannot spare that eighth: with a shorter cycle,
+// recovery extents expire later. See journal/erasure-period.md.
 func ComputeErasureCycleMs(settings *clusterpb.Settings) int64 {
-	return (settings.ErasurePeriodMs - computeErasureDelayMs(settings)) / 8 * 7
+	availableMs := settings.ErasurePeriodMs - computeErasureDelayMs(settings)
+	if settings.ErasurePeriodMs < minErasurePeriod.Milliseconds() {
+		return min((settings.ErasurePeriodMs-2*settings.QuarantinePeriodMs)/8*7, availableMs)
+	}
+	return availableMs / 8 * 7
 }
 
 // ComputeErasureCutoff returns the cluster time before which all deletions are due for erasure at nowMs. It is

@@ -21,3 +21,10 @@ func TestErasureCycleLeavesAnEighthForRewrites(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureCycleOfAPeriodBelowTheMinimumIsNotShortened(t *testing.T) {
+	settings := &clusterpb.Settings{ErasurePeriodMs: 30_000, QuarantinePeriodMs: 3000, CollectionIntervalMs: 2000}
+	if cycleMs := ComputeErasureCycleMs(settings); cycleMs != 12_000 {
+		t.Errorf("the cycle is %d ms, expected 12000", cycleMs)
+	}
+}
