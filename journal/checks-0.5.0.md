@@ -549,3 +549,22 @@ A review of the fix of delegated snapshots found nothing. At `647cd4c3`, ceph/s3
 ## Thirty days without a site, at full size
 
 `test/measure outage` ran once with each ending, on 12 cores. All six checks of the history and read-backs passed. **Neither run met all targets**; [the entry](working-without-a-site.md#the-full-benchmark) has the misses and two fixes.
+
+## A review of the changes after `7195e46d`
+
+No change lost data or gave a wrong answer. There was one regression: [the shorter erasure cycle delayed recovery extents at a period of 30 s](erasure-period.md#the-shorter-cycle-delayed-recovery-extents-at-a-period-of-30-s). With the fix, the oldest lived at most 28.26 s in 27 runs.
+Each of these ran once, on nine processes and four busy cores.
+
+| Check | Result |
+| --- | --- |
+| `erasure_period=60s` and `quarantine_period=20s`, a node killed every 13 s, and a search of all files every few seconds | Each of 110 deleted objects was last found within 56 s. Three runs of `undelete`, 16 s into the quarantine, restored all 45 objects. |
+| 629 MB written during a site outage, and re-encoded with overwrites, deletions and four kills | No two-site extent remained after 59 s, and all 600 keys were right without another site. The re-encoding may have ended before the first kill. |
+| A replication of 619 changes of 60 keys, in which 107 writes to the target got 504 and arrived 2 to 45 s later | The current version of one key differed 55 s after the last change, and none after 125 s. |
+
+In virtual time, the fourth recheck corrected tags that a request had reverted after 14 minutes and 50 s. The health survey, the rights of jobs and the pause between index searches were only read, and their tests repeated.
+The new tests of those, and of batches, rechecks, revocations, set-aside stores, timeouts in a range's queue and the lock model each passed 50 times under load.
+
+The changed tests of locks, two repackers, timeouts and set-aside stores are as strict as before. The simulation's limit on moves is looser since it applies only after two minutes, but still detects a stuck move and an oscillation.
+
+The history checker's four corrections accept nothing that P1 to P4 forbid. Two excuse only a `SlowDown`, whose lack of effect is still checked; that for a retention has no bound in time. One only widens the search.
+The correction for `Date` accepted more than the manual said: in the records, it equalled a `Last-Modified` of up to 47 s earlier, during a fault. That is the design, and the manual now says so.
