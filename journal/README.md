@@ -193,6 +193,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Rebalancing oscillated on drives with few extents](bug-rebalancing-oscillates.md)
 - [The simulation's timeout for redundancy also timed rebalancing](bug-simulation-timed-rebalancing.md)
 - [A restored undecodable extent waited for the pause between searches](bug-restored-extent-waited-for-the-search-pause.md)
+- [A recovery refuses correct survivors after gaps in the log](bug-recovery-refuses-survivors-after-gaps.md) (open)
 - [A slot whose drive filled during its rebuild was not reassigned](bug-rebuild-stays-on-full-drive.md)
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
 - [A recovery dropped a history whose voters had returned](bug-recovery-dropped-a-resumed-history.md)

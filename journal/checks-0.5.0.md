@@ -568,3 +568,20 @@ The changed tests of locks, two repackers, timeouts and set-aside stores are as 
 
 The history checker's four corrections accept nothing that P1 to P4 forbid. Two excuse only a `SlowDown`, whose lack of effect is still checked; that for a retention has no bound in time. One only widens the search.
 The correction for `Date` accepted more than the manual said: in the records, it equalled a `Last-Modified` of up to 47 s earlier, during a fault. That is the design, and the manual now says so.
+
+## The last checks of the release
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `-faults.full`, in two halves | `c387cb96`, `918ff5b5` | 14 and 12 scenarios passed, and none failed. |
+| `go test ./...` on two cores, without root, from an empty cache | `32f1abf7` | It passed in 33 minutes. |
+| ceph/s3-tests | `333fddce` | 358 of 358, and 17 of 18 on policies |
+| The independent search after an erasure | `333fddce` | No name and no wrapped key remained. |
+| Independent histories, with faults and with an upgrade | `333fddce` | 56,053 and 109,467 requests had no loss and no wrong answer. **Both runs failed the checker's rule that no write is refused during a single fault.** |
+
+The checker was not changed, and the runs were not repeated. All eight refusals were `SlowDown`, which has no effect, and the promises allow it.
+
+- One PUT got `drives_unavailable` 0.6 s after three drives on three machines of one site were emptied. Only the check of the durability rule before the commit returns that so soon, so its shards were presumably on those drives.
+- Seven writes on one gateway got `lease_expired` when a site lost power 2.5 s after a partition had ended. That gateway had been without control for 19 s, and reached it within 0.4 s of the first refusal. So two faults overlapped.
+
+The long simulations found [a delayed collection](bug-restored-extent-waited-for-the-search-pause.md), which is fixed, and [a needless refusal of `recover`](bug-recovery-refuses-survivors-after-gaps.md), which is open.

@@ -88,3 +88,9 @@ Release 0.5.0 did not repeat these.
 | [Growth](scaling-0.3.0.md#growth) | Rebalancing evened out the drives without a failed request. Drain equally in all sites, because every site stores the same bytes. |
 | [Background work](scaling-0.3.0.md#background-work-at-25-billion-objects) | Repair and moves follow the rate of change. Passes over all of 25 billion objects would take hours. |
 | [Repacking](scaling-0.3.0.md#repacking) | Wide codes saved a third of the space, and a GET then needed about one drive read. |
+
+## Rebalancing and slow sites
+
+The manual's figures on rebalancing come from a model of 16 nodes per site (`go test ./internal/control/schedule -run GrowthEvens -v`). In it, rebalancing copies 1.0 to 1.5 times the necessary bytes.
+
+A gateway tries a slow site again after 15 s, and then at doubling intervals of up to 8 minutes. A split by load plans smaller ranges if few keys were sampled, or if the nodes would get unequal shares.

@@ -102,10 +102,13 @@ In run D, with `-ending return`, all three checks of the history passed: in the 
   Ranges moved 65 to 131 times a minute, and I took goroutine profiles in the worst minute. The cause was not established.
 
 Run E had `-ending replace` and both fixes. Its three checks passed too, the last with 948,066 operations and 379,376 keys. No small PUT or GET failed in the days of either run.
-The return was **not repeated** with the fixes, and the seven scripts were not part of these runs. [The manual](../docs/site-outage.md#measured) has all of E's figures. In D, the busiest cell took 29%, added machines were half full after 28 s, and each approval took at most 6 s.
+The seven scripts were not part of these runs. [The manual](../docs/site-outage.md#measured) has all of E's figures. In D, the busiest cell took 29%, added machines were half full after 28 s, and each approval took at most 6 s.
 
 - **Erasure and convergence passed.** The last two-site extent was gone about 125 s after the new machines started, against 245 s after the return in D. `ERASURE_OVERDUE` cleared at 163 s.
 - **The rebuild missed both targets.** It wrote 6 GB in 49 s, while under 2% of the 12 cores were idle and re-encoding ran beside it, so its rate is presumably that of the processors. I did not find the reads beyond 2.0 per byte.
 - **Two minutes of the rebuild were late** on those saturated cores, **and two of the outage:** 98.7% and 96.9%. Those two passed in D, and three to five cores were idle. They coincide with a test suite on the other cores,
   but the first also has the erasure of the peak day in more concurrent batches. The runs cannot tell these causes apart.
 - The peak day is in the first minute, which the latency target exempts. Its PUT p99 was 365 ms in D and 397 ms in E.
+
+Run F repeated `-ending return` at `333fddce`, with both fixes, on the same 12 cores. It met ten of eleven targets: deleted objects stayed for 93 s, convergence took 107 s, and all three checks passed, the last with 923,131 operations.
+One minute after the return had 98.76% of its PUTs in time. The machine was less busy than in D, so the gain is not only that of the fixes.
