@@ -6,6 +6,9 @@
 
 Seed 740121 of `TestSchedules` has change buffers of 16 KiB, so the log of control has several gaps. It then loses seven of control's nine voters. In about a quarter of its runs, `recover` refused with `ErrForkedSurvivor`, although the cluster never had a second history.
 
+Seed 740264 has the same buffers, and no survivor. `recover` listed ten histories of control, of which the last two had no readable checkpoint. The newest that could be selected ended 4.3 s before the loss.
+That looks like the same kind of refusal, but it did not recur in four runs, so neither its cause nor the remedy was checked.
+
 ## Cause
 
 The two survivors agree with each other, and their state is not in the log. `isSurvivorOnPath` accepts such a state only if every run of its incarnation is on the selected path. The path crosses a gap only if the log shows one history before it,

@@ -584,4 +584,7 @@ The checker was not changed, and the runs were not repeated. All eight refusals 
 - One PUT got `drives_unavailable` 0.6 s after three drives on three machines of one site were emptied. Only the check of the durability rule before the commit returns that so soon, so its shards were presumably on those drives.
 - Seven writes on one gateway got `lease_expired` when a site lost power 2.5 s after a partition had ended. That gateway had been without control for 19 s, and reached it within 0.4 s of the first refusal. So two faults overlapped.
 
+Of the seeds 740001 to 740300 of `TestSchedules` at `aa6764b3`, 297 passed. Two failed with the refusal of `recover` below. In seed 740296, all nodes crashed while the simulated operator was replacing several voters, and control then waited for an attestation, which the harness did not give.
+With a harness that attests, one of eight runs needed that, and all passed. Whether the manual's conditions for that wait held was not established. None of the three showed a loss or a wrong answer before it stopped.
+
 The long simulations found [a delayed collection](bug-restored-extent-waited-for-the-search-pause.md), which is fixed, and [a needless refusal of `recover`](bug-recovery-refuses-survivors-after-gaps.md), which is open.
