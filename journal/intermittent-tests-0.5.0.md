@@ -37,3 +37,9 @@ a second after the drives fill, which is about when control commits that they ar
 
 `TestRecoveryNeitherDropsNorTrustsTheEntriesOfASingleSurvivor/control` failed 1 of 8 runs. It expects a refusal for control, but relied on a periodic commit to give control an entry that the log lacks.
 It now changes a setting, and passed 100 of 100 runs. The other 139 tests of recovery, undelete and the log passed 8 runs each.
+
+## A pause that began after the test had resumed all nodes
+
+`TestCopyReportsTheStoredTimeAfterAChangeOfLeader` hung once in a full CI run. The goroutine dump showed its last HEAD still connecting to a gateway, after 14 minutes.
+Nothing cancelled the test's two pending pauses, so one that began after the copy had ended would pause that node forever. The test now cancels both before it resumes the nodes, and its assertions are unchanged.
+In such a run, the copy meets no change of leader.

@@ -37,8 +37,12 @@ func TestCopyReportsTheStoredTimeAfterAChangeOfLeader(t *testing.T) {
 				time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond)))
 				losesResponse.Store(test.losesResponse)
 				// The copy sends its commit after two round trips of 20 ms.
-				time.AfterFunc(46*time.Millisecond, func() { f.Network.Pause(f.ListNodeIDs(leaderIndex)[0]) })
+				pauseTimer := time.AfterFunc(46*time.Millisecond, func() { f.Network.Pause(f.ListNodeIDs(leaderIndex)[0]) })
 				copied := f.SendRequest(gatewayIndex, http.MethodPut, test.key, "", "X-Amz-Copy-Source", testcluster.Bucket+"/source", "X-Amz-Metadata-Directive", "REPLACE")
+				// The copy can end before a pause begins. A pause after the loop would never end, and the HEAD would wait forever.
+				pauseTimer.Stop()
+				losesResponse.Store(false)
+				synctest.Wait()
 				for _, nodeID := range f.ListNodeIDs(f.ListNodes()...) {
 					f.Network.Resume(nodeID)
 				}
