@@ -3,7 +3,7 @@ package release
 import "fmt"
 
 // Name is the name of this release.
-const Name = "0.5.0"
+const Name = "0.6.0"
 
 // Version identifies a set of commands, methods and formats. It has one byte in the handshake.
 type Version uint32
@@ -14,6 +14,7 @@ const (
 	Release030 Version = 4
 	Release040 Version = 5
 	Release050 Version = 6
+	Release060 Version = 7
 )
 
 // TimeRecords adds control's record of the cluster time, and the time epoch that a reset starts.
@@ -146,7 +147,7 @@ const DelegatedSnapshots = Release050
 type Range struct{ Oldest, Newest Version }
 
 // SupportedVersions returns the versions at which this binary can run.
-func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release050} }
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release060} }
 
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }
