@@ -37,8 +37,8 @@ var (
 		"Synchronize the clocks of all sites.")
 	clusterTimeDiffers = defineKind("CLUSTER_TIME_DIFFERS", critical, "the clocks of two sites differ from the cluster time by more than a minute; beyond 15 minutes, a wrong cluster time makes signatures fail",
 		"If the clocks are right, run 'tristore admin time reset'. Otherwise synchronize them, and restart no site until then.")
-	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and a range refuses PUTs once those of two voters are",
-		"Enlarge the index drives, add index nodes, or delete objects. If bytes are free, check the inodes with df -i.")
+	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and a range refuses PUTs, tags and delete markers once those of two voters are",
+		"Enlarge the index drives, add index nodes, or delete objects, in a versioned bucket by their version IDs. If bytes are free, check the inodes with df -i.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
 	quorumAtRisk = defineKind("QUORUM_AT_RISK", critical, "voter sets lose their quorum with one more failure",
 		"Restore the nodes that are down, or add nodes with the index and control roles to their sites.")

@@ -34,7 +34,6 @@ type activeRange struct {
 	writtenBytes    atomic.Uint64 // Since the last size check.
 	isSplitting     atomic.Bool
 	isPresplitting  atomic.Bool
-	isFull          atomic.Bool // The last result of isRangeFull.
 	confirmedStates confirmedStates
 
 	mutex               sync.Mutex
@@ -118,8 +117,8 @@ func computeCommitLatencyUs(startTime time.Time, backlogCount int64) uint32 {
 }
 
 // admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the
-// offered load calls for a split.
-func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, isSpaceLow bool) ([]int, *splitpolicy.Plan) {
+// offered load calls for a split. It calls refuseForSpace with the index of each mutation whose outcome is known.
+func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, refuseForSpace func(int) bool) ([]int, *splitpolicy.Plan) {
 	now, freeQueueSlots := time.Now(), maxPendingMutations-int(r.pendingCount.Load())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -140,8 +139,8 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 			}
 			// An ambiguous mutation borrows from the next second and from the space reserve, so that its
 			// client gets an outcome.
-			isLimited := (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind))
-			if len(admitted) >= freeQueueSlots || (isLimited && !mutation.Ambiguous) {
+			isLimited := !mutation.Ambiguous && (refuseForSpace(i) || writeLimit > 0 && r.tokens < 1)
+			if isLimited || len(admitted) >= freeQueueSlots {
 				continue
 			}
 			r.tokens = max(-limit, r.tokens-1)
@@ -181,11 +180,6 @@ func (r *activeRange) estimateRatesLocked() rangeRates {
 		rates.reads = max(rates.reads, rates.requests*float64(r.readCount)/r.requestCount)
 	}
 	return rates
-}
-
-// addsData reports whether a store that is low on space refuses mutations of that kind (I12).
-func addsData(kind indexpb.Mutation_Kind) bool {
-	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_CREATE_UPLOAD || kind == indexpb.Mutation_PUT_PART || kind == indexpb.Mutation_RESTORE_VERSION
 }
 
 // measureRates returns the rates since the last call, elapsed ago.

@@ -14,6 +14,8 @@ import (
 	"github.com/tristore/tristore/internal/index/splitpolicy"
 )
 
+func refuseNone(int) bool { return false }
+
 func TestAmbiguousMutationsBorrowFromTheWriteLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeLimit = 10
@@ -22,7 +24,7 @@ func TestAmbiguousMutationsBorrowFromTheWriteLimit(t *testing.T) {
 		ambiguous := &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Key: []byte("key"), Retry: true, Ambiguous: true}
 		requireAdmitted := func(mutations []*indexpb.Mutation, expected ...int) {
 			t.Helper()
-			if actual, _ := active.admit(mutations, []int{0, 1, 2, 3}[:len(mutations)], writeLimit, false); !slices.Equal(actual, expected) {
+			if actual, _ := active.admit(mutations, []int{0, 1, 2, 3}[:len(mutations)], writeLimit, refuseNone); !slices.Equal(actual, expected) {
 				t.Fatalf("admitted %v, expected %v", actual, expected)
 			}
 		}
@@ -41,7 +43,7 @@ func TestLowSpaceRefusesOnlyPutsWhoseOutcomeIsKnown(t *testing.T) {
 		{Kind: indexpb.Mutation_PUT, Key: []byte("refused before"), Retry: true},
 		{Kind: indexpb.Mutation_PUT, Key: []byte("sent to a failed leader"), Retry: true, Ambiguous: true},
 	}
-	admitted, _ := active.admit(mutations, []int{0, 1, 2}, 0, true)
+	admitted, _ := active.admit(mutations, []int{0, 1, 2}, 0, func(int) bool { return true })
 	if expected := []int{2}; !slices.Equal(admitted, expected) {
 		t.Fatalf("admitted %v, expected %v", admitted, expected)
 	}
@@ -82,7 +84,7 @@ func TestChangeBetweenWritesAndReadsCausesNoWideSplit(t *testing.T) {
 		for range batchSize {
 			mutations = append(mutations, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Key: makeKey()})
 		}
-		admitted, plan := active.admit(mutations, indexes(), 0, false)
+		admitted, plan := active.admit(mutations, indexes(), 0, refuseNone)
 		active.pendingCount.Add(-int64(len(admitted)))
 		return plan
 	}

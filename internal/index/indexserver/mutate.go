@@ -105,11 +105,15 @@ func (s *Server) propose(ctx context.Context, request *indexpb.WriterBatch, shar
 	active.reportLoad(writeLimit, response)
 	// Unless the range is full, a store that is low on space answers OVERLOADED. The gateway then retries
 	// until checkSpace has transferred the leadership.
-	isFull := active.isFull.Load()
-	if isFull {
-		s.markStoreFull(request.Mutations, share.indexes, response)
-	}
-	admitted, plan := active.admit(request.Mutations, share.indexes, writeLimit, isFull || s.host.IsSpaceLow())
+	isFull := s.space.Load().isRangeFull(share.descriptor)
+	isSpaceLow := isFull || s.host.IsSpaceLow()
+	admitted, plan := active.admit(request.Mutations, share.indexes, writeLimit, func(i int) bool {
+		isRefused := isSpaceLow && growsStore(request.Mutations[i], s.config.Source.Map())
+		if isRefused && isFull {
+			response.Results[i].Status = indexpb.Status_STORE_FULL
+		}
+		return isRefused
+	})
 	if plan != nil {
 		s.startSplitByLoad(active, plan, rangeRates{offered: plan.OfferedRate})
 	}

@@ -97,6 +97,7 @@ type Server struct {
 
 	requests  requestFilter
 	load      atomic.Pointer[indexpb.StoreLoad]
+	space     atomic.Pointer[spaceSurvey]
 	size      sizeMeasurement
 	lastSplit atomic.Pointer[recentSplit]
 	// backlogCount is the number of mutations in the requests that await their commit.
@@ -145,6 +146,7 @@ func Open(config Config) (*Server, error) {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)
 	}
 	s.host, s.metrics = host, newMetrics(config.Registerer)
+	s.space.Store(s.surveySpace())
 	s.twoSiteReader = replication.NewTwoSiteReader(host, twoSiteQuery)
 	s.crossChecker = replication.NewCrossChecker(host, crossCheckMethod, digestReads)
 	s.client = index.NewClient(index.ClientConfig{Transport: config.Transport, Source: config.Source})

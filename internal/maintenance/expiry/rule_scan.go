@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type ruleScan struct {
 	now           time.Time
 	// clockHistory is that of the start of the scan.
 	clockHistory *clusterpb.ClockHistory
+	// hasRefusedMarker is set once a full index has refused a delete marker. The scan continues, because its other actions free space.
+	hasRefusedMarker atomic.Bool
 }
 
 // expiration is one action of a rule, on a version or on an upload.
@@ -75,6 +78,9 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 		if err := s.scanUploads(ctx, prefix); err != nil {
 			return err
 		}
+	}
+	if s.hasRefusedMarker.Load() {
+		return fmt.Errorf("add delete markers: %w", index.ErrFull)
 	}
 	return nil
 }
@@ -170,6 +176,9 @@ func (s *ruleScan) commitExpiration(ctx context.Context, expired expiration) err
 	switch {
 	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload), errors.Is(err, index.ErrLocked):
 		return nil // A client changed the key after the scan read it.
+	case errors.Is(err, index.ErrFull):
+		s.hasRefusedMarker.Store(true)
+		return nil
 	case errors.Is(err, index.ErrOutcomeUnknown):
 		s.logExpiration(expired, "unknown")
 	case err == nil:
