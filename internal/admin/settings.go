@@ -3,6 +3,9 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -20,7 +23,7 @@ func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.S
 }
 
 func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings) (adminapi.Settings, error) {
-	withdrawsRights := false
+	var allowsAnonymousReads bool
 	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		for name, value := range request.Values {
@@ -34,10 +37,12 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if err := checkSettingVersions(m, header.Settings); err != nil {
 			return nil, err
 		}
-		withdrawsRights = withdrawsRights || m.Settings().AllowAnonymousReads && !header.Settings.AllowAnonymousReads
+		allowsAnonymousReads = header.Settings.AllowAnonymousReads
 		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
 	})
-	if withdrawsRights {
+	// The stored value cannot show a withdrawal, because an earlier attempt may have changed it.
+	isAnonymousReads := func(name string) bool { return strings.EqualFold(name, "allow_anonymous_reads") }
+	if slices.ContainsFunc(slices.Collect(maps.Keys(request.Values)), isAnonymousReads) && !allowsAnonymousReads {
 		err = s.confirmWithdrawal(ctx, err)
 	}
 	return describeSettings(s.Control.Map()), err

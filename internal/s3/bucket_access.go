@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -15,8 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// changeBucketAccess stores what modify makes of the bucket's access settings, unless it returns an error. It answers
-// once a metadata recovery would keep them, because they can withdraw rights.
+// changeBucketAccess stores what modify makes of the bucket's access settings, unless it returns an error.
 func (r *request) changeBucketAccess(status int, description slog.Attr, modify func(*clusterpb.BucketAccess) error) error {
 	if err := cmp.Or(r.confirmBucket(), r.checkPolicySupport()); err != nil {
 		return err
@@ -34,13 +32,7 @@ func (r *request) changeBucketAccess(status int, description slog.Attr, modify f
 	if refusal != nil {
 		return refusal
 	}
-	if err == nil {
-		if archiveErr := r.confirmArchive(ctx); archiveErr != nil {
-			err = fmt.Errorf("the change is in effect, but not in the recovery extents yet: %s", archiveErr.Error())
-		}
-	}
-	r.logConfiguration(description, err)
-	if err != nil {
+	if err := r.finishConfiguration(description, err); err != nil {
 		return err
 	}
 	return r.writeEmpty(status)

@@ -2,6 +2,8 @@ package s3
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -36,4 +38,18 @@ func (r *request) findConfiguredBucket(info *object.Info) *clusterpb.Bucket {
 	}
 	r.lastConfigurationFailure.Store(new(time.Now()))
 	return nil
+}
+
+// finishConfiguration follows a change of the bucket's rules or access settings whose result is changeErr, and logs it. It succeeds
+// once a metadata recovery would keep the change, because the former configuration can grant rights, delete objects or send them out.
+func (r *request) finishConfiguration(description slog.Attr, changeErr error) error {
+	if changeErr == nil {
+		ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
+		defer cancel()
+		if err := r.confirmArchive(ctx); err != nil {
+			changeErr = fmt.Errorf("the change is in effect, but not in the recovery extents yet: %s", err.Error())
+		}
+	}
+	r.logConfiguration(description, changeErr)
+	return changeErr
 }

@@ -69,7 +69,9 @@ func (r *request) putBucketInventory() error {
 	if err := r.inventories.Configure(r.ctx, r.bucket, configuration); err != nil {
 		return err
 	}
-	r.logConfiguration(slog.Any("inventory", configuration), nil)
+	if err := r.finishConfiguration(slog.Any("inventory", configuration), nil); err != nil {
+		return err
+	}
 	return r.writeEmpty(http.StatusOK)
 }
 

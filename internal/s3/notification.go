@@ -124,8 +124,7 @@ func (r *request) storeNotificationRules(rules []*clusterpb.NotificationRule) er
 		}
 		bucket.NotificationRules = rules
 	})
-	r.logConfiguration(slog.Int("notification_rules", len(rules)), err)
-	return err
+	return r.finishConfiguration(slog.Int("notification_rules", len(rules)), err)
 }
 
 func parseNotificationRules(root *xmlElement) (rules []*clusterpb.NotificationRule, err error) {

@@ -66,7 +66,9 @@ func (r *request) putBucketReplication() error {
 	if err := r.replicator.Configure(r.ctx, r.bucket, replication); err != nil {
 		return err
 	}
-	r.logConfiguration(slog.Any("replication", replication), nil)
+	if err := r.finishConfiguration(slog.Any("replication", replication), nil); err != nil {
+		return err
+	}
 	return r.writeEmpty(http.StatusOK)
 }
 
@@ -82,8 +84,7 @@ func (r *request) modifyBucket(status int, description slog.Attr, modify func(*c
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
 	defer cancel()
 	_, err := r.buckets.ModifyBucket(ctx, r.bucket.Id, modify)
-	r.logConfiguration(description, err)
-	if err != nil {
+	if err := r.finishConfiguration(description, err); err != nil {
 		return err
 	}
 	return r.writeEmpty(status)
