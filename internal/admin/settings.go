@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -31,7 +32,7 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 				return nil, fmt.Errorf("%w: %w", errInvalid, err)
 			}
 		}
-		if err := config.ValidateSettings(header.Settings); err != nil {
+		if err := cmp.Or(config.ValidateSettings(header.Settings), cluster.CheckFeedRetention(m.Settings(), header.Settings)); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
 		if err := checkSettingVersions(m, header.Settings); err != nil {
@@ -58,18 +59,23 @@ var settingVersions = map[string]release.Version{
 
 // checkSettingVersions refuses a change of a setting that the nodes of an earlier release do not know.
 func checkSettingVersions(m *cluster.Map, changed *clusterpb.Settings) error {
-	currentValues := describeSettings(m).Values
-	for _, setting := range config.ListSettings(changed) {
-		if version := settingVersions[setting.Name]; !m.Supports(version) && setting.Value != currentValues[setting.Name] {
+	current := config.ListSettings(m.Settings())
+	for i, setting := range config.ListSettings(changed) {
+		if version := settingVersions[setting.Name]; !m.Supports(version) && setting != current[i] {
 			return fmt.Errorf("%w: %s needs cluster version %d, and the cluster is at %d", errRefused, setting.Name, version, m.ClusterVersion())
 		}
 	}
 	return nil
 }
 
+// describeSettings returns the values that are in effect.
 func describeSettings(m *cluster.Map) adminapi.Settings {
+	effective := m.Settings().CloneVT()
+	if effective.GetFeedRetentionMs() > 0 {
+		effective.FeedRetentionMs = cluster.ComputeFeedRetention(effective).Milliseconds()
+	}
 	settings := adminapi.Settings{Values: map[string]string{}}
-	for _, setting := range config.ListSettings(m.Settings()) {
+	for _, setting := range config.ListSettings(effective) {
 		settings.Values[setting.Name] = setting.Value
 	}
 	return settings

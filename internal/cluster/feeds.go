@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +18,18 @@ func ComputeFeedRetention(settings *clusterpb.Settings) time.Duration {
 	const minLimitMs = 5000
 	limitMs := max((settings.ErasurePeriodMs-ComputeMinErasurePeriodMs(settings))/2, minLimitMs)
 	return Duration(min(cmp.Or(settings.FeedRetentionMs, DefaultFeedRetentionMs), limitMs))
+}
+
+// CheckFeedRetention refuses a change from current to next that cuts the retention of feeds as a side effect, or that raises
+// feed_retention beyond its limit. Only a shorter erasure_period may cut it, because that asks for the erasure of the events.
+func CheckFeedRetention(current, next *clusterpb.Settings) error {
+	requestedMs, retention := cmp.Or(next.FeedRetentionMs, DefaultFeedRetentionMs), ComputeFeedRetention(next)
+	isRaised := requestedMs > cmp.Or(current.FeedRetentionMs, DefaultFeedRetentionMs)
+	if retention == Duration(requestedMs) || next.ErasurePeriodMs < current.ErasurePeriodMs || !isRaised && retention >= ComputeFeedRetention(current) {
+		return nil
+	}
+	return fmt.Errorf("with these settings, erasure_period would limit feed_retention to %v, expected %v: also set erasure_period to at least %v, or a shorter feed_retention",
+		retention, Duration(requestedMs), Duration(ComputeMinErasurePeriodMs(next)+2*requestedMs))
 }
 
 // computeFeedDelayMs returns the time from the deletion of an object to that of its last event.

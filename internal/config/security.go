@@ -66,6 +66,9 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 		if pki.HasCertificate(c.SecurityDirectory, pki.AdminName) { // It is issued after the root key.
 			return nil, fmt.Errorf("%s is missing: copy it from a node with the control role", c.RootKeyPath())
 		}
+		if err := c.checkInitialSettings(); err != nil {
+			return nil, err
+		}
 		if err := c.GetCreationPermit().Issue(); err != nil {
 			return nil, err
 		}

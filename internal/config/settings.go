@@ -159,3 +159,12 @@ func (c *Cluster) BuildSettings() (*clusterpb.Settings, error) {
 	}
 	return settings, ValidateSettings(settings)
 }
+
+// checkInitialSettings applies only to a new cluster. An existing one has its own settings, and must start whatever the file has.
+func (c *Cluster) checkInitialSettings() error {
+	settings, err := c.BuildSettings()
+	if err != nil {
+		return err
+	}
+	return cluster.CheckFeedRetention(cluster.DefaultSettings(), settings)
+}
