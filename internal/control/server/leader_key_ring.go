@@ -20,7 +20,11 @@ const (
 	FaultAfterKeyArchive  fault.Point = "key_ring.after_archive"
 )
 
-const maxKeyRingRetryInterval = 2 * time.Second
+const (
+	maxKeyRingRetryInterval = 2 * time.Second
+	// maxAccessKeyBytesPerCommand is far below replication.MaxCommandBytes, which the scopes of all keys can exceed.
+	maxAccessKeyBytesPerCommand = 1 << 20
+)
 
 // KeyArchive holds copies of the key ring on the data drives.
 type KeyArchive interface {
@@ -117,11 +121,13 @@ func (l *keyRingPlanner) planMerge(ctx context.Context, m *cluster.Map) (*cluste
 	return nil, nil
 }
 
-// listUnencryptedAccessKeys returns copies of those that were created before a master key was active.
+// listUnencryptedAccessKeys returns copies of those that were created before a master key was active, as many as one command takes.
 func listUnencryptedAccessKeys(m *cluster.Map) (keys []*clusterpb.AccessKey) {
+	byteCount := 0
 	for _, key := range m.AccessKeys {
-		if hasClearSecret(key) {
+		if hasClearSecret(key) && byteCount < maxAccessKeyBytesPerCommand {
 			keys = append(keys, key.CloneVT())
+			byteCount += key.SizeVT()
 		}
 	}
 	return keys

@@ -2,6 +2,7 @@ package encryption
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/encryption"
@@ -241,6 +243,25 @@ func TestNodeWithoutSecretsReportsTheActiveMasterKey(t *testing.T) {
 		isInactive := slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID == "ENCRYPTION_INACTIVE" })
 		if expectedID := f.GetMasterKey().ID().String(); isInactive || status.Recovery.MasterKeyID != expectedID {
 			t.Errorf("the status has master key %q and the findings %v, expected %s and active encryption", status.Recovery.MasterKeyID, status.Findings, expectedID)
+		}
+	})
+}
+
+func TestClusterWhoseAccessKeysExceedOneCommandStartsToEncrypt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, OmitsMasterKey: true, MemTableBytes: 8 << 20})
+		scopes := slices.Repeat([]*clusterpb.Scope{{Prefix: strings.Repeat("p", 1<<10)}}, 1<<10)
+		for i := range 17 {
+			fixture.RequireNoError(t, f.Node(0).Control.ChangeMap(t.Context(), func(*cluster.Map) (*clusterpb.MapUpdate, error) {
+				return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{{Id: fmt.Sprint("key", i), Secret: "secret", Owner: "owner", Scopes: scopes}}}, nil
+			}))
+		}
+		f.RotateMasterKey()
+		for deadline := time.Now().Add(time.Minute); !f.Node(0).Store.CanEncrypt(); time.Sleep(time.Second) {
+			if time.Now().After(deadline) {
+				t.Fatal("the gateway cannot encrypt a minute after the creation of the master key")
+			}
 		}
 	})
 }
