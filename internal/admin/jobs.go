@@ -18,7 +18,7 @@ var reportJobsMethod = rpc.NewMethod[rpc.Empty, jobspb.Report](860, "admin.Repor
 var (
 	jobLabels       = []string{"kind", "bucket", "name"}
 	jobsMetric      = prometheus.NewDesc("tristore_cluster_jobs", "Feeds, notifications, replications, verifications and inventories.", nil, nil)
-	jobLagMetric    = prometheus.NewDesc("tristore_job_lag_seconds", "The age of the time before which a job has processed everything.", jobLabels, nil)
+	jobLagMetric    = prometheus.NewDesc("tristore_job_lag_seconds", "The age of the time before which a job has processed everything, or else of its error.", jobLabels, nil)
 	jobErrorMetric  = prometheus.NewDesc("tristore_job_failing", "1 while a job retries an operation.", jobLabels, nil)
 	jobFailedMetric = prometheus.NewDesc("tristore_job_failed_keys", "Keys in a job's failure list.", jobLabels, nil)
 	jobCountMetric  = prometheus.NewDesc("tristore_job_progress", "A count of a job's work. It falls when a task moves.", slices.Concat(jobLabels, []string{"count"}), nil)

@@ -74,9 +74,13 @@ func (s *Snapshot) describeJob(report *jobspb.JobReport, tasks map[uint32]*jobsp
 		}
 		maps.Copy(job.Failures, progress.Failures)
 	}
+	lagStart := job.ErrorSince // Without a complete time, the job is at least as far behind as its oldest error.
 	if job.UnreportedTasks == 0 && len(tasks) > 0 && slices.Min(completeTimesMs) > 0 {
 		job.CompleteUntil = adminapi.ConvertTime(slices.Min(completeTimesMs))
-		lag := max(s.Now.Sub(job.CompleteUntil), 0)
+		lagStart = job.CompleteUntil
+	}
+	if !lagStart.IsZero() {
+		lag := max(s.Now.Sub(lagStart), 0)
 		job.LagSeconds = new(lag.Seconds())
 		job.Overdue = report.MaxLagMs > 0 && lag > cluster.Duration(report.MaxLagMs) && !job.Finished
 	}
