@@ -171,10 +171,12 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // NewHTTPClient returns a client that follows no redirect, because only an administrator chooses the hosts that a
 // gateway calls. A nil dial selects the operating system's network.
 func NewHTTPClient(dial DialFunc) *http.Client {
-	const maxIdleConnections = 512
+	const maxIdleConnections, pingTimeout = 512, 15 * time.Second
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxIdleConnections
 	transport.DisableCompression = true // Otherwise the transport decodes an object that is stored with Content-Encoding: gzip.
+	// The transport keeps an HTTP/2 connection after a request on it has timed out, so only a ping ends one that is dead.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	if dial != nil {
 		transport.DialContext, transport.Proxy = dial, nil
 	}

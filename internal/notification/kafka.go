@@ -1,11 +1,16 @@
 package notification
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -20,6 +25,7 @@ const kafkaDialTimeout = 10 * time.Second
 // kafkaSender produces a Kafka record for each event, keyed by bucket and key, so that one partition has the events of a key in order.
 // It waits for all in-sync replicas.
 type kafkaSender struct {
+	brokers []string
 	options []kgo.Opt
 	client  *kgo.Client // Nil before the first message, and after a failure.
 }
@@ -37,10 +43,16 @@ func newKafkaSender(target destination.Destination, dial destination.DialFunc) *
 			return connection, err
 		}
 		host, _, _ := net.SplitHostPort(address) // dial has parsed address.
-		return tls.Client(connection, &tls.Config{ServerName: host}), nil
+		// The client sets no read deadline for a request, in whose first write the handshake would otherwise run.
+		encrypted := tls.Client(connection, &tls.Config{ServerName: host})
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			connection.Close()
+			return nil, err
+		}
+		return encrypted, nil
 	}
 	options := []kgo.Opt{
-		kgo.SeedBrokers(kafka.Brokers...), kgo.DefaultProduceTopic(kafka.Topic), kgo.Dialer(dialBroker), kgo.ClientID("tristore"),
+		kgo.DefaultProduceTopic(kafka.Topic), kgo.Dialer(dialBroker), kgo.ClientID("tristore"),
 		kgo.ProducerLinger(0), kgo.DisableClientMetrics(),
 	}
 	switch kafka.SaslMechanism {
@@ -51,17 +63,46 @@ func newKafkaSender(target destination.Destination, dial destination.DialFunc) *
 	case destination.SASLScramSHA512:
 		options = append(options, kgo.SASL(scram.Auth{User: kafka.User, Pass: target.Secret}.AsSha512Mechanism()))
 	}
-	return &kafkaSender{options: options}
+	return &kafkaSender{brokers: kafka.Brokers, options: options}
+}
+
+// connect returns a client whose seed is the first broker that answers. A client with several seeds would try them one at a time,
+// and its producer would retry a wrong address or password until its timeout, and report only that.
+func (k *kafkaSender) connect(ctx context.Context) (*kgo.Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[kgo.Client]
+	var attempts sync.WaitGroup
+	failures := make([]error, len(k.brokers))
+	for i, broker := range k.brokers {
+		attempts.Go(func() {
+			client, err := kgo.NewClient(slices.Concat(k.options, []kgo.Opt{kgo.SeedBrokers(broker)})...)
+			if err == nil {
+				keepOpen := context.AfterFunc(ctx, client.Close) // A ping does not end with its context while it opens a connection.
+				if err = client.Ping(ctx); err == nil && keepOpen() {
+					if !first.CompareAndSwap(nil, client) {
+						client.Close()
+					}
+					cancel()
+				}
+			}
+			if err != nil {
+				failures[i] = fmt.Errorf("broker %s: %w", broker, err)
+			}
+		})
+	}
+	attempts.Wait()
+	if client := first.Load(); client != nil {
+		return client, nil
+	}
+	return nil, cmp.Or(errors.Join(failures...), ctx.Err())
 }
 
 // send closes the client after a failure, so that none of its records can be produced after those of the next attempt.
 func (k *kafkaSender) send(ctx context.Context, message Message) error {
 	records, err := buildKafkaRecords(message)
 	if err == nil && k.client == nil {
-		// The producer retries a wrong address or password until its timeout, and would report only that.
-		if k.client, err = kgo.NewClient(k.options...); err == nil {
-			err = k.client.Ping(ctx)
-		}
+		k.client, err = k.connect(ctx)
 	}
 	if err == nil {
 		produced, client := make(chan error, 1), k.client
