@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
@@ -75,4 +76,9 @@ func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 func (c *Cursor) UnmarshalText(text []byte) (err error) {
 	*c, err = ParseCursor(string(text))
 	return err
+}
+
+// Follows reports whether c is later than other, or belongs to another feed.
+func (c Cursor) Follows(other Cursor) bool {
+	return c.feed != other.feed || cmp.Or(cmp.Compare(c.segmentNumber, other.segmentNumber), cmp.Compare(c.eventIndex, other.eventIndex)) > 0
 }

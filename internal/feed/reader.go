@@ -34,6 +34,19 @@ func (s *Service) GetOldestCursor(ctx context.Context, bucketID uint64) (Cursor,
 	return Cursor{feed: key, segmentNumber: start.number}, err
 }
 
+// ConfirmMap refreshes the cached map, and returns a later position in the feed of cursor. The map then has every change of
+// the configuration that was acknowledged before an event that precedes this position.
+func (s *Service) ConfirmMap(ctx context.Context, cursor Cursor) (Cursor, error) {
+	number, err := s.openStore(cursor.feed).readNewestNumber(ctx)
+	if err == nil {
+		_, err = s.refreshMap(ctx)
+	}
+	if err != nil {
+		return Cursor{}, err
+	}
+	return Cursor{feed: cursor.feed, segmentNumber: number + 1}, nil
+}
+
 // Read returns at most limit events that follow cursor. At the end of the feed, it waits for a segment for about wait.
 // A page without events can still advance the cursor and the watermark.
 func (s *Service) Read(ctx context.Context, bucketID uint64, cursor Cursor, limit int, wait time.Duration) (Page, error) {

@@ -75,6 +75,8 @@ type delivery struct {
 
 	sender        sender // Nil before the first message.
 	senderVersion uint64
+	// The cached map has the rules of all events before confirmedCursor.
+	confirmedCursor feed.Cursor
 }
 
 func (d *delivery) run(ctx context.Context) error {
@@ -113,6 +115,11 @@ func (d *delivery) deliverBatch(ctx context.Context, cursor feed.Cursor, limit i
 	if errors.Is(err, feed.ErrNoFeed) { // A request to end the feed overlapped the one that stored the rules.
 		err = errors.Join(err, d.Feeds.Enable(ctx, d.bucket.Id))
 	}
+	// The cached map can lack a rule that was acknowledged before an event, so it cannot decide to drop one.
+	if err == nil && len(batch.Records) < len(batch.events) && batch.Next.Follows(d.confirmedCursor) {
+		d.confirmedCursor, err = d.Feeds.ConfirmMap(ctx, batch.Next)
+		batch.Message = d.buildFormatter().FormatEvents(batch.events)
+	}
 	if err == nil {
 		err = d.openSender()
 	}
@@ -128,7 +135,7 @@ func (d *delivery) buildFormatter() *Formatter {
 	formatter := &Formatter{Bucket: d.bucket, Region: d.Region}
 	for _, rule := range d.Source.Map().Buckets[d.bucket.Id].GetNotificationRules() {
 		if rule.DeliveryId == d.firstRule.DeliveryId {
-			formatter.Rules = append(formatter.Rules, rule)
+			formatter.Rules = append(formatter.Rules, ExpandRule(rule)...)
 		}
 	}
 	return formatter

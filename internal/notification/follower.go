@@ -13,6 +13,7 @@ type Batch struct {
 	Message
 	Next      feed.Cursor
 	Watermark time.Time
+	events    []feed.Event // Also those that the rules have not selected.
 }
 
 // ReadBatch is feed.Service.Read for a consumer that cannot handle an error of its cursor. It returns a gap instead, with
@@ -22,7 +23,7 @@ func ReadBatch(ctx context.Context, feeds *feed.Service, bucketID uint64, cursor
 	reason := ReasonCursorExpired
 	switch {
 	case err == nil:
-		return Batch{getFormatter().FormatEvents(page.Events), page.Next, page.Watermark}, nil
+		return Batch{getFormatter().FormatEvents(page.Events), page.Next, page.Watermark, page.Events}, nil
 	case errors.Is(err, feed.ErrReset):
 		reason = ReasonFeedReset
 	case !errors.Is(err, feed.ErrCursorExpired):

@@ -2,6 +2,7 @@ package notification
 
 import (
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -51,6 +52,26 @@ func IsKnownEventType(eventType string) bool {
 
 func matchesEventType(name, eventType string) bool {
 	return name == eventType || strings.HasSuffix(eventType, ":*") && strings.HasPrefix(name, eventType[:len(eventType)-1])
+}
+
+// ExpandRule returns a rule for each reading of the filters of a stored rule. Amazon S3 requires their special characters
+// in the encoding of a form, and other servers take them literally, so a filter matches in both readings.
+func ExpandRule(rule *clusterpb.NotificationRule) (expanded []*clusterpb.NotificationRule) {
+	for _, prefix := range listFilterReadings(rule.Prefix) {
+		for _, suffix := range listFilterReadings(rule.Suffix) {
+			reading := rule.CloneVT()
+			reading.Prefix, reading.Suffix = prefix, suffix
+			expanded = append(expanded, reading)
+		}
+	}
+	return expanded
+}
+
+func listFilterReadings(filter string) []string {
+	if decoded, err := url.QueryUnescape(filter); err == nil && decoded != filter {
+		return []string{filter, decoded}
+	}
+	return []string{filter}
 }
 
 // findRule returns the first of rules that selects the event name of key, or nil.

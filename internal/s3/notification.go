@@ -81,8 +81,10 @@ func (r *request) putBucketNotification() error {
 		return err
 	}
 	for _, rule := range rules {
-		if err := r.checkJobActions(r.bucket, rule.Prefix, policy.ListBucket); err != nil {
-			return err
+		for _, reading := range notification.ExpandRule(rule) {
+			if err := r.checkJobActions(r.bucket, reading.Prefix, policy.ListBucket); err != nil {
+				return err
+			}
 		}
 		target, err := destination.Find(r.clusterMap, destination.ParseARN(rule.Arn), r.bucket.Owner)
 		if err == nil {

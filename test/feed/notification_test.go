@@ -138,3 +138,73 @@ func TestListenerGetsNewEventsUntilItsKeyIsRevoked(t *testing.T) {
 		}
 	})
 }
+
+func formatFilter(name, value string) string {
+	return fmt.Sprintf("<FilterRule><Name>%s</Name><Value>%s</Value></FilterRule>", name, value)
+}
+
+func TestAddedRuleAppliesToTheNextChange(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		r := f.startReceiver("albums")
+		var rules, expected []string
+		for i := range 20 {
+			key := fmt.Sprint("album", i, "/photo")
+			rules, expected = append(rules, r.formatRule("s3:*", formatFilter("prefix", key))), append(expected, "ObjectCreated:Put "+key)
+			f.putRules(bucketName, rules...)
+			f.putKeys(key)
+			time.Sleep(1300 * time.Millisecond)
+		}
+		f.waitForDelivery(r, expected...)
+	})
+}
+
+func TestFiltersMatchLiterallyAndInURLEncoding(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		r := f.startReceiver("photos")
+		f.putRules(bucketName,
+			r.formatRule("s3:*", formatFilter("prefix", "year%3D2027/")+formatFilter("suffix", "+%C3%A9.jpg")),
+			r.formatRule("s3:*", formatFilter("prefix", "c++/")), r.formatRule("s3:*", formatFilter("prefix", "100%/")))
+		f.putKeys("year%3D2027/other.jpg", "year%3D2027/a%20%C3%A9.jpg", "c%2B%2B/a", "100%25/a")
+		f.waitForDelivery(r, "ObjectCreated:Put year%3D2027/a+%C3%A9.jpg", "ObjectCreated:Put c%2B%2B/a", "ObjectCreated:Put 100%25/a")
+	})
+}
+
+func TestDeliveryThatFailsFromItsStartHasALag(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		r := f.startReceiver("failing")
+		r.setStatus(http.StatusInternalServerError)
+		f.requireSuccess("PUT", bucketName+"?feed", "")
+		f.putKeys("early")
+		f.putRules(bucketName, r.formatRule("s3:*", ""))
+		f.putKeys("photo")
+		time.Sleep(30 * time.Second)
+		status, err := adminapi.GetStatus.Call(t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+		requireNoError(t, err)
+		job := status.Jobs[slices.IndexFunc(status.Jobs, func(job adminapi.Job) bool { return job.Name == r.name })]
+		if job.LagSeconds == nil || *job.LagSeconds < 20 {
+			t.Errorf("the job is %+v, expected a lag of at least 20 s", job)
+		}
+	})
+}
+
+func TestOnlyAShorterErasurePeriodCutsTheRetentionAsASideEffect(t *testing.T) {
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, f *fixture) {
+		for _, step := range []struct {
+			values                           map[string]string
+			expectedRetention, expectedError string
+		}{
+			{values: map[string]string{"quarantine_period": "10d"}, expectedError: "erasure_period to at least 864h"},
+			{values: map[string]string{"collection_interval": "6d"}, expectedError: "limit feed_retention"},
+			{values: map[string]string{"feed_retention": "20d"}, expectedError: "limit feed_retention"},
+			{values: map[string]string{"quarantine_period": "10d", "erasure_period": "36d"}, expectedRetention: "3d"},
+			{values: map[string]string{"erasure_period": "32d"}, expectedRetention: "1d"},
+			{values: map[string]string{"scrub_period": "7d"}, expectedRetention: "1d"},
+			{values: map[string]string{"quarantine_period": "1d"}, expectedRetention: "3d"},
+		} {
+			settings, err := adminapi.ChangeSettings.Call(t.Context(), f.NewAdminClient(0), adminapi.Settings{Values: step.values})
+			if settings.Values["feed_retention"] != step.expectedRetention || !strings.Contains(fmt.Sprint(err), step.expectedError) {
+				t.Fatalf("step %+v gave feed_retention %q and the error %v", step, settings.Values["feed_retention"], err)
+			}
+		}
+	})
+}
