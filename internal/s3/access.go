@@ -54,12 +54,16 @@ func (r *request) admit() error {
 	return r.checkRequest(r.http.Header)
 }
 
-// admitAnonymous never asks control, which anyone could load otherwise. Its refusal does not reveal whether the bucket exists.
+// admitAnonymous never asks control, which anyone could load otherwise.
 func (r *request) admitAnonymous() error {
 	r.isMapFresh = true
-	if r.operation.target != targetAddress || !isReadMethod(r.http.Method) || r.authorize() != nil {
-		return errAccessDenied.withMessage("The request is not signed, and no bucket policy allows it.")
+	if err := r.confirmAccess(); err != nil {
+		return err
 	}
+	if err := r.authorizeAnonymous(); err != nil {
+		return err
+	}
+	r.isAdmitted = true
 	for _, parameter := range r.query {
 		if hasPrefixFold(parameter.Name, "response-") { // Anyone could serve an upload as a web page.
 			return errInvalidRequest.withMessage("An unsigned request cannot have the parameter %.64s.", parameter.Name)
@@ -67,6 +71,14 @@ func (r *request) admitAnonymous() error {
 	}
 	r.moveQueryToHeaders()
 	return r.checkRequest(r.http.Header)
+}
+
+// authorizeAnonymous does not reveal whether the bucket exists.
+func (r *request) authorizeAnonymous() error {
+	if !r.clusterMap.Settings().GetAllowAnonymousReads() || r.operation.target != targetAddress || !isReadMethod(r.http.Method) || r.authorize() != nil {
+		return errAccessDenied.withMessage("The request is not signed, and no bucket policy allows it.")
+	}
+	return nil
 }
 
 // parseAuthorization sets r.authorization. While the sites disagree about the time, any of them may be right: a signed
@@ -121,11 +133,14 @@ func (r *request) checkRequest(header http.Header) error {
 		}
 	}
 	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) {
-		if err := r.requireAction(r.bucket, r.key, policy.GetObject, errConditionOutOfScope); err != nil {
+		if err := r.requireAction(policy.GetObject, errConditionOutOfScope); err != nil {
 			return err
 		}
 	}
-	return r.checkExpectedOwner(r.bucket, header.Get("X-Amz-Expected-Bucket-Owner"))
+	if owner := header.Get("X-Amz-Expected-Bucket-Owner"); owner != "" {
+		return r.requireCheck(func() error { return r.checkExpectedOwner(r.bucket, owner) })
+	}
+	return nil
 }
 
 // checkOverride refuses a request in which the header name cancels the header overriddenName, and only the latter is signed.

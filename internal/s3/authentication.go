@@ -10,23 +10,41 @@ import (
 // checkAccess sets the principal and r.bucket if verifySignature accepts the secret of the request's access key
 // or session, and that principal may perform the operation.
 func (r *request) checkAccess(verifySignature func(secretKey string) error) error {
+	if err := r.confirmAccess(); err != nil {
+		return err
+	}
 	token, err := r.parseSessionToken()
 	if err != nil {
 		return err
 	}
-	return r.checkWithFreshMap(func() error {
+	err = r.checkWithFreshMap(func() error {
 		if err := r.authenticate(token, verifySignature); err != nil {
 			return err
 		}
 		return r.authorize()
 	})
+	r.isAdmitted = err == nil
+	return err
+}
+
+// authorizeSigner applies r.clusterMap to a request whose signature is verified.
+func (r *request) authorizeSigner() error {
+	signer, err := r.findSigner(r.clusterMap)
+	if err != nil {
+		return err
+	}
+	r.accessKey = signer
+	if err := r.updatePrincipal(); err != nil {
+		return err
+	}
+	return r.authorize()
 }
 
 // parseSessionToken sets r.claims, and returns "" without a session. A permanent key's request may carry a foreign token,
 // which a client has found in its environment.
 func (r *request) parseSessionToken() (token string, err error) {
 	token = r.getRequestValue("X-Amz-Security-Token", "x-amz-security-token")
-	if token == "" || r.clusterMap.AccessKeys[r.authorization.AccessKeyID] != nil || !session.IsToken(token) {
+	if token == "" || r.clusterMap.AccessKeys[r.authorization.AccessKeyID] != nil || !session.IsSession(r.authorization.AccessKeyID, token) {
 		return "", nil
 	}
 	if r.claims, err = session.ParseToken(r.authorization.AccessKeyID, token); err != nil {

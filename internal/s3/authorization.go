@@ -12,14 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/policy"
 )
 
-// requirement is a right that confirmAccess checks again.
-type requirement struct {
-	bucket  *clusterpb.Bucket
-	key     string
-	action  policy.Action
-	refusal error
-}
-
 // versionActions holds the actions that a request with a version ID needs instead.
 var versionActions = map[policy.Action]policy.Action{
 	policy.GetObject:           policy.GetObjectVersion,
@@ -39,7 +31,7 @@ func selectAction(action policy.Action, versionID string) policy.Action {
 
 // authorize sets r.bucket if the principal may perform the operation.
 func (r *request) authorize() error {
-	if r.operation.target == targetService {
+	if r.operation.target == targetService || r.operation.target == targetUnauthenticated {
 		return nil
 	}
 	bucket := r.clusterMap.FindBucket(r.bucketName)
@@ -53,8 +45,6 @@ func (r *request) authorize() error {
 func (r *request) checkOperation() error {
 	action, key, versionID := r.operation.action, r.key, r.query.Get("versionId")
 	switch {
-	case r.operation.target == targetService:
-		return nil
 	case r.operation.target == targetListedKeys:
 		if r.evaluate(r.bucket, policy.Request{Action: policy.DeleteObjectVersion, IsAnyKey: true}) == nil {
 			return nil
@@ -63,7 +53,7 @@ func (r *request) checkOperation() error {
 	case action == policy.DeleteObject:
 		return r.checkDeletion(key, versionID)
 	case action == policy.GetObjectAttributes:
-		if err := r.checkAction(r.bucket, key, selectAction(policy.GetObject, versionID)); err != nil {
+		if err := r.checkVersionAction(r.bucket, key, policy.GetObject, versionID); err != nil {
 			return err
 		}
 	case action == policy.ListenBucketNotification: // Events reveal names, and policies for Amazon S3 withhold those as s3:ListBucket.
@@ -74,39 +64,33 @@ func (r *request) checkOperation() error {
 	case action.IsListing():
 		key = r.query.Get("prefix")
 	}
-	return r.checkAction(r.bucket, key, selectAction(action, versionID))
+	return r.checkVersionAction(r.bucket, key, action, versionID)
 }
 
-// confirmAccess applies the revocations and the changes of rights that the gateway has received since it admitted the
-// request. It follows the end of a body, which a client can delay for hours.
-func (r *request) confirmAccess() error {
-	current := r.source.Map()
-	if current == r.clusterMap && !r.isMapFresh {
-		return nil
-	}
-	signer, err := r.findSigner(current)
-	if err != nil {
-		return err
-	}
-	r.accessKey, r.confirmedMap = signer, current
-	if err := r.updatePrincipal(); err != nil {
-		return err
-	}
-	for _, required := range r.requirements {
-		if err := r.checkAction(required.bucket, required.key, required.action); err != nil {
-			return cmp.Or(required.refusal, err)
+// checkVersionAction checks the counterpart of action for versionID. A Deny of action itself also applies to the null
+// version of a bucket without versioning, which is the object.
+func (r *request) checkVersionAction(bucket *clusterpb.Bucket, key string, action policy.Action, versionID string) error {
+	if isUnversionedObject(bucket, versionID) {
+		if decision, _ := r.decide(bucket, policy.Request{Action: action, Key: key}); decision == policy.ExplicitlyDenied {
+			return r.checkAction(bucket, key, action)
 		}
 	}
-	return r.checkOperation()
+	return r.checkAction(bucket, key, selectAction(action, versionID))
 }
 
-// requireAction is checkAction, which confirmAccess repeats. refusal, unless it is nil, replaces the error.
-func (r *request) requireAction(bucket *clusterpb.Bucket, key string, action policy.Action, refusal error) error {
-	r.requirements = append(r.requirements, requirement{bucket, key, action, refusal})
-	if err := r.checkAction(bucket, key, action); err != nil {
-		return cmp.Or(refusal, err)
-	}
-	return nil
+// isUnversionedObject may be outdated only if it is true, because versioning is never turned off again.
+func isUnversionedObject(bucket *clusterpb.Bucket, versionID string) bool {
+	return versionID == object.NullVersionID && bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF
+}
+
+// requireAction requires action on the request's bucket and key. refusal, unless it is nil, replaces the error.
+func (r *request) requireAction(action policy.Action, refusal error) error {
+	return r.requireCheck(func() error {
+		if err := r.checkAction(r.bucket, r.key, action); err != nil {
+			return cmp.Or(refusal, err)
+		}
+		return nil
+	})
 }
 
 func (r *request) allows(bucket *clusterpb.Bucket, key string, action policy.Action) bool {
@@ -132,20 +116,26 @@ func (r *request) checkJobActions(bucket *clusterpb.Bucket, prefix string, actio
 	return nil
 }
 
-// evaluate completes partial, and returns nil if it is allowed.
-func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (err error) {
+// decide completes partial, and evaluates it.
+func (r *request) decide(bucket *clusterpb.Bucket, partial policy.Request) (decision policy.Decision, err error) {
 	partial.Principal, partial.Context = r.principal, r
 	partial.Bucket = policy.Bucket{Name: r.bucketName, Owner: r.principal.Owner}
 	if bucket != nil {
-		if r.confirmedMap != nil && r.confirmedMap.Buckets[bucket.Id].GetAccess().GetVersion() > bucket.Access.GetVersion() {
-			bucket = r.confirmedMap.Buckets[bucket.Id]
-		}
 		partial.Bucket = policy.Bucket{Name: bucket.Name, Owner: bucket.Owner, RestrictsPublicPolicy: bucket.Access.GetPublicAccessBlock().GetRestrictPublicBuckets()}
 		if partial.Bucket.Policy, err = r.getCompiledPolicy(bucket); err != nil {
-			return err
+			return policy.NotAllowedByBucket, err
 		}
 	}
-	switch policy.Evaluate(&partial) {
+	return policy.Evaluate(&partial), nil
+}
+
+// evaluate returns nil if partial is allowed.
+func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) error {
+	decision, err := r.decide(bucket, partial)
+	if err != nil {
+		return err
+	}
+	switch decision {
 	case policy.Allowed:
 		return nil
 	case policy.ExplicitlyDenied:
@@ -180,10 +170,17 @@ func (r *request) isBucketInScope(bucket *clusterpb.Bucket) bool {
 }
 
 // hideAbsence returns err, unless that would tell a principal that cannot list key that it does not exist.
-func (r *request) hideAbsence(bucket *clusterpb.Bucket, key string, err error) error {
-	isOwnScope := len(r.accessKey.GetScopes()) > 0 && r.claims == nil && bucket.Access.GetPolicy() == ""
-	if !errors.Is(err, object.ErrNoSuchKey) || isOwnScope || r.allows(bucket, key, policy.ListBucket) {
+func (r *request) hideAbsence(bucketName, key string, err error) error {
+	if !errors.Is(err, object.ErrNoSuchKey) {
 		return err
+	}
+	mayList := func() bool {
+		bucket := r.clusterMap.FindBucket(bucketName) // Each map of the request has it.
+		isOwnScope := len(r.accessKey.GetScopes()) > 0 && r.claims == nil && bucket.Access.GetPolicy() == ""
+		return isOwnScope || r.allows(bucket, key, policy.ListBucket)
+	}
+	if refreshErr := r.confirmOptionalRight(mayList()); refreshErr != nil || mayList() {
+		return cmp.Or(refreshErr, err)
 	}
 	return errAccessDenied.withMessage("Access denied. Without s3:ListBucket, an absent key has this answer too.")
 }

@@ -40,11 +40,11 @@ func (r *request) createBucket() error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkAction(nil, "", policy.CreateBucket); err != nil {
+	if err := r.requireAction(policy.CreateBucket, nil); err != nil {
 		return err
 	}
 	if len(requested.Tags) > 0 {
-		if err := r.checkAction(nil, "", policy.PutBucketTagging); err != nil {
+		if err := r.requireAction(policy.PutBucketTagging, nil); err != nil {
 			return err
 		}
 	}
@@ -133,10 +133,7 @@ func (r *request) confirmBucket() error {
 	if r.isMapFresh {
 		return nil
 	}
-	if err := r.refreshMap(); err != nil {
-		return err
-	}
-	return r.authorize()
+	return r.refreshMap()
 }
 
 func (r *request) headBucket() error {

@@ -165,22 +165,19 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	if r.http.ContentLength > 0 {
 		return nil, address, errInvalidRequest.withMessage("A request with x-amz-copy-source cannot have a body.")
 	}
-	bucket, address, err := r.authorizeCopySource()
+	bucketName, address, err := r.authorizeCopySource()
 	if err != nil {
 		return nil, address, err
 	}
-	if err := r.checkExpectedOwner(bucket, r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
-		return nil, address, err
-	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
-		err = r.hideAbsence(bucket, address.Key, err)
+		err = r.hideAbsence(bucketName, address.Key, err)
 		if _, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && address.VersionID != "" {
 			return nil, address, errInvalidRequest.withMessage("The source version %s is a delete marker.", address.VersionID)
 		}
 		return nil, address, translateAbsentVersion(err, address)
 	}
 	if len(source.Metadata.Tags) > 0 && !r.query.Has("uploadId") && !r.replacesTags() {
-		if err := r.requireAction(bucket, address.Key, selectAction(policy.GetObjectTagging, address.VersionID), nil); err != nil {
+		if err := r.requireSourceAction(bucketName, address, policy.GetObjectTagging); err != nil {
 			return nil, address, err
 		}
 	}
@@ -194,22 +191,24 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	return source, address, nil
 }
 
-func (r *request) authorizeCopySource() (bucket *clusterpb.Bucket, address object.Address, err error) {
-	bucketName, key, versionID, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
-	if err != nil {
-		return nil, address, err
+func (r *request) authorizeCopySource() (bucketName string, address object.Address, err error) {
+	if bucketName, address.Key, address.VersionID, err = parseCopySource(r.getHeader("X-Amz-Copy-Source")); err != nil {
+		return "", address, err
 	}
-	action := selectAction(policy.GetObject, versionID)
-	err = r.checkWithFreshMap(func() error {
-		if bucket = r.clusterMap.FindBucket(bucketName); bucket == nil {
+	err = r.requireSourceAction(bucketName, address, policy.GetObject)
+	address.BucketID = r.clusterMap.FindBucket(bucketName).GetId()
+	return bucketName, address, err
+}
+
+func (r *request) requireSourceAction(bucketName string, address object.Address, action policy.Action) error {
+	return r.requireCheck(func() error {
+		bucket := r.clusterMap.FindBucket(bucketName)
+		if bucket == nil {
 			return errNoSuchBucket
 		}
-		return r.checkAction(bucket, key, action)
+		return cmp.Or(r.checkVersionAction(bucket, address.Key, action, address.VersionID),
+			r.checkExpectedOwner(bucket, r.getHeader("X-Amz-Source-Expected-Bucket-Owner")))
 	})
-	if err != nil {
-		return nil, address, err
-	}
-	return bucket, object.Address{BucketID: bucket.Id, Key: key, VersionID: versionID}, r.requireAction(bucket, key, action, nil)
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {

@@ -67,8 +67,9 @@ func (r *request) handlePreflight() error {
 	return r.writeEmpty(http.StatusOK)
 }
 
+// getCORSRules does not read r.clusterMap, which can change while sendKeepalive runs.
 func (r *request) getCORSRules() []corsRule {
-	return r.corsCache.getRules(r.clusterMap.FindBucket(r.bucketName))
+	return r.corsCache.getRules(r.source.Map().FindBucket(r.bucketName))
 }
 
 // setCORSHeaders applies the bucket's rules to any response, so that a browser can also read errors.

@@ -13,6 +13,11 @@ import (
 )
 
 func (r *request) deleteObject() error {
+	if r.query.Has("versionId") {
+		if err := r.confirmBypass(r.key); err != nil {
+			return err
+		}
+	}
 	address := r.address()
 	var markerID string
 	err := r.writeConditionally(func(conditions object.Conditions) (err error) {
@@ -32,19 +37,12 @@ func (r *request) deleteObject() error {
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-// deleteAddress returns the ID of the delete marker that it added or removed, or "".
+// deleteAddress follows checkDeletion. It returns the ID of the delete marker that it added or removed, or "".
 func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
-	switch {
-	case address.VersionID != "" && r.allows(r.bucket, address.Key, policy.DeleteObjectVersion):
-		conditions.BypassesGovernance = r.bypassesGovernance(address.Key)
-	case !r.allows(r.bucket, address.Key, policy.DeleteObject):
-		return "", r.checkAction(r.bucket, address.Key, policy.DeleteObject)
-	case address.VersionID == "":
-	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
+	if isUnversionedObject(r.bucket, address.VersionID) && !r.allows(r.bucket, address.Key, policy.DeleteObjectVersion) {
 		return "", r.deleteUnversioned(address, conditions)
-	default:
-		return "", errVersionOutOfScope
 	}
+	conditions.BypassesGovernance = address.VersionID != "" && r.bypassesGovernance(address.Key)
 	markerID, err = r.store.DeleteWithMarker(r.ctx, address, conditions)
 	return markerID, r.explainLockError(err, address.Key)
 }
@@ -60,11 +58,12 @@ func (r *request) deleteUnversioned(address object.Address, conditions object.Co
 
 // checkDeletion precedes the conditions of a deletion. The null version of a bucket without versioning is the object itself.
 func (r *request) checkDeletion(key, versionID string) error {
-	if versionID != "" && r.allows(r.bucket, key, policy.DeleteObjectVersion) {
+	isOrdinary := versionID == "" || isUnversionedObject(r.bucket, versionID)
+	if !isOrdinary && r.allows(r.bucket, key, policy.DeleteObjectVersion) {
 		return nil
 	}
 	err := r.checkAction(r.bucket, key, policy.DeleteObject)
-	if err == nil && versionID != "" && versionID != object.NullVersionID {
+	if err == nil && !isOrdinary {
 		return errVersionOutOfScope
 	}
 	return err
@@ -135,7 +134,7 @@ func (r *request) deleteObjects() error {
 func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 	size := len(entries) * deletionBytesPerEntry
 	for index := range entries {
-		if !r.isPlainDeletion(&entries[index]) {
+		if !entries[index].isPlainDeletion() {
 			size += goroutineBytes
 		}
 	}
@@ -147,19 +146,26 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 		return err
 	}
 	defer memory.Release()
+	if err := r.authorizeEntries(entries); err != nil {
+		return err
+	}
 	finished := make(chan *deleteEntry, len(entries))
 	var plainEntries []*deleteEntry
 	var plainKeys []string
 	for index := range entries {
 		entry := &entries[index]
-		if r.isPlainDeletion(entry) {
-			plainEntries, plainKeys = append(plainEntries, entry), append(plainKeys, entry.key)
-			continue
-		}
-		go func() {
-			entry.err = r.deleteEntry(entry)
+		switch {
+		case entry.err != nil:
 			finished <- entry
-		}()
+		case entry.isPlainDeletion():
+			plainEntries, plainKeys = append(plainEntries, entry), append(plainKeys, entry.key)
+		default:
+			go func() {
+				address := object.Address{BucketID: r.bucket.Id, Key: entry.key, VersionID: entry.fields.getText("VersionId")}
+				entry.markerID, entry.err = r.deleteAddress(address, object.Conditions{IfMatch: unquoteETag(entry.fields.getText("ETag"))})
+				finished <- entry
+			}()
+		}
 	}
 	for index, result := range r.store.DeleteKeys(r.ctx, r.bucket.Id, plainKeys) {
 		entry := plainEntries[index]
@@ -176,10 +182,34 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 	return err
 }
 
-// isPlainDeletion reports whether entry has only a key, which the request may delete.
-func (r *request) isPlainDeletion(entry *deleteEntry) bool {
-	return !slices.ContainsFunc([]string{"VersionId", "ETag", "Size", "LastModifiedTime"}, entry.fields.hasChild) &&
-		validateKey(entry.key) == nil && r.allows(r.bucket, entry.key, policy.DeleteObject)
+// isPlainDeletion reports whether e has only a key.
+func (e *deleteEntry) isPlainDeletion() bool {
+	return !slices.ContainsFunc([]string{"VersionId", "ETag", "Size", "LastModifiedTime"}, e.fields.hasChild)
+}
+
+// authorizeEntries sets the error of each entry that may not run. It decides all of them on one map.
+func (r *request) authorizeEntries(entries []deleteEntry) error {
+	checkEntries := func() (hasAllRights bool) {
+		hasAllRights = true
+		for index := range entries {
+			entry := &entries[index]
+			if entry.err = r.checkEntry(entry); entry.err != nil {
+				hasAllRights = hasAllRights && translateError(entry.err).status != http.StatusForbidden
+			} else if r.requestsBypass() && entry.fields.hasChild("VersionId") {
+				hasAllRights = hasAllRights && r.bypassesGovernance(entry.key)
+			}
+		}
+		return hasAllRights
+	}
+	if err := r.confirmAccess(); err != nil { // The request may have waited for memory.
+		return err
+	}
+	checkedMap := r.clusterMap
+	err := r.confirmOptionalRight(checkEntries())
+	if err == nil && r.clusterMap != checkedMap {
+		checkEntries()
+	}
+	return err
 }
 
 func estimateDeleteResponse(entries []deleteEntry) (size int) {
@@ -189,7 +219,7 @@ func estimateDeleteResponse(entries []deleteEntry) (size int) {
 	return size
 }
 
-func (r *request) deleteEntry(entry *deleteEntry) (err error) {
+func (r *request) checkEntry(entry *deleteEntry) error {
 	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"), entry.fields.hasChild("VersionId"))); err != nil {
 		return err
 	}
@@ -204,9 +234,7 @@ func (r *request) deleteEntry(entry *deleteEntry) (err error) {
 	case etag == "" && entry.fields.hasChild("ETag"):
 		return errPreconditionFailed
 	}
-	address := object.Address{BucketID: r.bucket.Id, Key: entry.key, VersionID: entry.fields.getText("VersionId")}
-	entry.markerID, err = r.deleteAddress(address, object.Conditions{IfMatch: etag})
-	return err
+	return nil
 }
 
 func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {

@@ -161,6 +161,9 @@ func (r *request) listenBucketNotification() error {
 	if !hasKnownType {
 		return newEventTypeError(r.query.Get("events"))
 	}
+	if err := r.confirmOptionalRight(r.bucket.Feed != nil || r.allows(r.bucket, "", policy.PutBucketNotification)); err != nil {
+		return err
+	}
 	if r.allows(r.bucket, "", policy.PutBucketNotification) { // A feed outlasts its listener, and keeps the names of deleted keys.
 		if err := r.enableFeed(); err != nil {
 			return err
@@ -192,7 +195,7 @@ func (r *request) streamEvents(formatter *notification.Formatter, cursor feed.Cu
 			}
 			lastSendTime = time.Now()
 		}
-		batch, err := notification.ReadBatch(r.ctx, r.feeds, r.bucket.Id, cursor, maxFeedEvents, feedPollInterval, func() *notification.Formatter { return formatter })
+		batch, err := notification.ReadBatch(r.ctx, r.feeds, formatter.Bucket.Id, cursor, maxFeedEvents, feedPollInterval, func() *notification.Formatter { return formatter })
 		message = batch.Message
 		switch {
 		case err == nil:

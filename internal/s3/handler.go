@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -44,6 +43,8 @@ type handler struct {
 	recorder          *trace.Recorder
 
 	checkAuthority    func() error
+	confirmRights     func(context.Context) error
+	checkControl      func() error
 	isTimeKnown       func() bool
 	listSiteTimes     func() []time.Time
 	readMaxMeasuredMs func() int64
@@ -82,6 +83,7 @@ func newHandler(options Options) *handler {
 	h.identities.OnFetchError = func(providerURL string, err error) {
 		h.logger.Warn("fetch the keys of an identity provider", "oidc_issuer", providerURL, "error", err)
 	}
+	h.confirmRights, h.checkControl = options.ConfirmRights, options.CheckControl
 	h.feeds, h.isStopping = options.Feeds, options.IsStopping
 	h.replicator, h.inventories = options.Replicator, options.Inventories
 	if h.now == nil {
@@ -133,16 +135,13 @@ func (r *request) execute() error {
 		return err
 	}
 	defer cpu.FinishRequest(r.http.ContentLength)
+	staleBucketID := r.bucket.GetId()
 	err := r.operation.handle(r)
 	if !errors.Is(err, object.ErrNoSuchBucket) || r.status != 0 {
 		return err
 	}
 	// The index rejected a bucket ID of the cached map; the name may have a new ID.
-	staleBucketID := r.bucket.GetId()
 	if err := r.refreshMap(); err != nil {
-		return err
-	}
-	if err := r.authorize(); err != nil {
 		return err
 	}
 	switch {
@@ -152,28 +151,4 @@ func (r *request) execute() error {
 		return flow.ErrConcurrentChange
 	}
 	return err
-}
-
-// refreshMap replaces r.clusterMap with one that has every committed change.
-func (r *request) refreshMap() error {
-	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
-	defer cancel()
-	clusterMap, err := r.source.RefreshMap(ctx)
-	if err != nil {
-		return fmt.Errorf("refresh cluster map: %w: %w", flow.ErrControlUnavailable, err)
-	}
-	r.clusterMap, r.isMapFresh = clusterMap, true
-	return nil
-}
-
-// checkWithFreshMap runs check, and again on a refreshed map if it fails on the cached one.
-func (r *request) checkWithFreshMap(check func() error) error {
-	err := check()
-	if err == nil || r.isMapFresh {
-		return err
-	}
-	if err := r.refreshMap(); err != nil {
-		return err
-	}
-	return check()
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-// runWithKeepalive calls write, which must not use the response or change r.bucket and r.clusterMap. As in S3, a long
+// runWithKeepalive calls write, which must not use the response. As in S3, a long
 // copy sends status 200 early and then white space, so that the client does not time out; its result or its error
 // follows in the body. A failure to send shows that the client has disconnected, and cancels r.ctx.
 func (r *request) runWithKeepalive(write func() error) (err error) {

@@ -79,7 +79,7 @@ func (r *request) parseLockHeaders(header http.Header) (*object.Lock, error) {
 		if !isUsed {
 			continue
 		}
-		if err := r.requireAction(r.bucket, r.key, action, errLockOutOfScope); err != nil {
+		if err := r.requireAction(action, errLockOutOfScope); err != nil {
 			return nil, err
 		}
 	}
@@ -109,6 +109,11 @@ func (r *request) requestsBypass() bool { return strings.EqualFold(r.getHeader(b
 // bypassesGovernance ignores the header of an access key without the right, because clients send it for unlocked versions too.
 func (r *request) bypassesGovernance(key string) bool {
 	return r.requestsBypass() && r.allows(r.bucket, key, policy.BypassGovernanceRetention)
+}
+
+// confirmBypass precedes bypassesGovernance, because the cached map may lack a right that was just added.
+func (r *request) confirmBypass(key string) error {
+	return r.confirmOptionalRight(!r.requestsBypass() || r.bypassesGovernance(key))
 }
 
 // explainLockError returns err, unless it is the delay of a retention, or the refusal of a lock after the bypass header was ignored for key.
@@ -160,6 +165,9 @@ func (r *request) putObjectRetention() error {
 	}
 	retention, err := r.parseRetention(root.getText("Mode"), root.getText("RetainUntilDate"), errMalformedXML)
 	if err != nil {
+		return err
+	}
+	if err := r.confirmBypass(r.key); err != nil {
 		return err
 	}
 	err = r.store.SetRetention(r.ctx, r.address(), retention, object.Conditions{BypassesGovernance: r.bypassesGovernance(r.key)})

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -44,11 +45,11 @@ func (r *request) confirmObjectLock() error {
 
 // addRequestedObjectLock gives the bucket of a CreateBucket the object lock that the request asks for.
 func (r *request) addRequestedObjectLock(bucket *clusterpb.Bucket) error {
-	switch {
-	case !strings.EqualFold(r.getHeader(bucketLockHeader), "true"):
+	if !strings.EqualFold(r.getHeader(bucketLockHeader), "true") {
 		return nil
-	case !r.allows(nil, "", policy.PutBucketObjectLockConfiguration) || !r.allows(nil, "", policy.PutBucketVersioning):
-		return errScopedKey
+	}
+	if err := cmp.Or(r.requireAction(policy.PutBucketObjectLockConfiguration, errScopedKey), r.requireAction(policy.PutBucketVersioning, errScopedKey)); err != nil {
+		return err
 	}
 	bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
 	bucket.ObjectLock = new(clusterpb.ObjectLockConfiguration)

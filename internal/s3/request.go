@@ -48,10 +48,10 @@ type request struct {
 	formFields map[string]string
 	bucket     *clusterpb.Bucket
 	conditions preconditions
-	// requirements are the rights that the request has needed besides that of its operation.
-	requirements []requirement
-	// confirmedMap, which confirmAccess sets, can have newer bucket policies than clusterMap.
-	confirmedMap *cluster.Map
+	// isAdmitted means that the principal is known, and has passed authorize.
+	isAdmitted bool
+	// passedChecks holds the further conditions of requireCheck.
+	passedChecks []func() error
 
 	payload      payload
 	isBodyOpened bool

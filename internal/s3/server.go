@@ -36,6 +36,10 @@ type Options struct {
 	Inventories *inventory.Service
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
 	CheckAuthority func() error
+	// ConfirmRights, if set, returns nil once the cached map is recent enough to authorize a request.
+	ConfirmRights func(context.Context) error
+	// CheckControl, if set, returns an error while control is unreachable.
+	CheckControl func() error
 	// ConfirmArchive returns nil once a metadata recovery would keep every committed change of control. Policy changes require it.
 	ConfirmArchive func(context.Context) error
 	// IdentityClient fetches the keys of identity providers. AssumeRoleWithWebIdentity requires it.

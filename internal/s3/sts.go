@@ -115,21 +115,15 @@ func (r *request) writeSTSError(response *apiError) {
 	_ = r.writeXML(response.status, document) // As in writeError.
 }
 
-// checkCaller authenticates the request, and then runs authorize.
+// checkCaller authenticates the request, and then requires authorize.
 func (c *stsCall) checkCaller(authorize func() error) (err error) {
 	if c.authorization, err = sigv4.ParseSTS(c.http, c.body, c.now()); err != nil {
 		return err
 	}
-	token, err := c.parseSessionToken()
-	if err != nil {
+	if err := c.checkAccess(func(secretKey string) error { return c.verifier.Verify(&c.authorization, c.http, c.query, secretKey) }); err != nil {
 		return err
 	}
-	return c.checkWithFreshMap(func() error {
-		if err := c.authenticate(token, func(secretKey string) error { return c.verifier.Verify(&c.authorization, c.http, c.query, secretKey) }); err != nil {
-			return err
-		}
-		return authorize()
-	})
+	return c.requireCheck(authorize)
 }
 
 func (c *stsCall) requirePermanentKey() error {
@@ -167,6 +161,9 @@ func (c *stsCall) getFederationToken() error {
 	if c.parameters.Get("Policy") == "" {
 		return errValidation.withMessage("GetFederationToken requires a Policy, because a federated user has no other rights.")
 	}
+	if err := c.refreshMapIfConnected(); err != nil {
+		return err
+	}
 	return c.issueSession(c.accessKey, &sessionpb.Claims{Subject: c.parameters.Get("Name")}, session.MaxDuration, "FederatedUser", "FederatedUserId")
 }
 
@@ -185,6 +182,9 @@ func (c *stsCall) assumeRole() error {
 		}
 		return c.requirePermanentKey()
 	})
+	if err == nil {
+		err = c.refreshMapIfConnected()
+	}
 	if err != nil {
 		return err
 	}
@@ -192,23 +192,39 @@ func (c *stsCall) assumeRole() error {
 	return c.issueSession(c.findRole(), claims, time.Hour, "AssumedRoleUser", "AssumedRoleId")
 }
 
-// assumeRoleWithWebIdentity is unsigned, so its refusals do not ask control.
+// assumeRoleWithWebIdentity is unsigned, so it asks control only once it has verified the token.
 func (c *stsCall) assumeRoleWithWebIdentity() error {
-	role := c.findRole()
-	if role.GetRole().GetOidcIssuer() == "" {
-		return errAccessDenied.withMessage("RoleArn %.200q names no role that trusts an identity provider.", c.parameters.Get("RoleArn"))
+	if err := c.confirmAccess(); err != nil {
+		return err
 	}
-	subject, err := c.identities.VerifyToken(c.ctx, role.Role, strings.TrimSpace(c.parameters.Get("WebIdentityToken")), c.now())
+	_, err := c.verifyWebIdentity()
+	if err == nil {
+		err = c.refreshMapIfConnected()
+	}
 	if err != nil {
 		return err
 	}
+	subject, err := c.verifyWebIdentity() // The role may trust another provider by now.
+	if err != nil {
+		return err
+	}
+	role := c.findRole()
 	c.response.addText("SubjectFromWebIdentityToken", subject)
 	c.response.addText("Provider", role.Role.OidcIssuer)
 	c.response.addText("Audience", role.Role.OidcAudience)
 	return c.issueSession(role, &sessionpb.Claims{Subject: subject}, time.Hour, "AssumedRoleUser", "AssumedRoleId")
 }
 
-// issueSession adds the credentials to the response, and the session's identity as userElement.
+func (c *stsCall) verifyWebIdentity() (subject string, err error) {
+	role := c.findRole()
+	if role.GetRole().GetOidcIssuer() == "" {
+		return "", errAccessDenied.withMessage("RoleArn %.200q names no role that trusts an identity provider.", c.parameters.Get("RoleArn"))
+	}
+	return c.identities.VerifyToken(c.ctx, role.Role, strings.TrimSpace(c.parameters.Get("WebIdentityToken")), c.now())
+}
+
+// issueSession adds the credentials to the response, and the session's identity as userElement. issuer is from a refreshed
+// map, because an earlier revocation that it lacks would end the session.
 func (c *stsCall) issueSession(issuer *clusterpb.AccessKey, claims *sessionpb.Claims, duration time.Duration, userElement, idElement string) (err error) {
 	if err := session.ValidateSubject(claims.Subject); err != nil {
 		return errValidation.withMessage("The name of the session is not valid: %v.", err)

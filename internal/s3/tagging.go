@@ -75,7 +75,7 @@ func (r *request) requireTaggingRight(tags []*clusterpb.Tag) error {
 	if len(tags) == 0 {
 		return nil
 	}
-	return r.requireAction(r.bucket, r.key, policy.TagNewObject, nil)
+	return r.requireAction(policy.TagNewObject, nil)
 }
 
 // convertFormTagging returns the value of x-amz-tagging that is equivalent to the tagging field of a form.
@@ -142,10 +142,12 @@ func (r *request) deleteObjectTagging() error {
 }
 
 func (r *request) storeObjectTags(tags []*clusterpb.Tag, versionAction policy.Action, status int) error {
-	address := r.address()
-	if address.VersionID != "" && !r.allows(r.bucket, r.key, versionAction) {
-		return errVersionOutOfScope
+	if r.query.Has("versionId") {
+		if err := r.requireAction(versionAction, errVersionOutOfScope); err != nil {
+			return err
+		}
 	}
+	address := r.address()
 	versionID, err := r.store.SetTags(r.ctx, address, tags)
 	if err != nil {
 		return translateAbsentVersion(err, address)

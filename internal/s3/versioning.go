@@ -98,7 +98,7 @@ func (r *request) setCreatedVersionHeaders(info *object.Info) {
 
 // describeAbsentVersion returns the response to the error of a read of the request's version, and sets its headers.
 func (r *request) describeAbsentVersion(err error) error {
-	if err = r.hideAbsence(r.bucket, r.key, err); !errors.Is(err, object.ErrNoSuchKey) {
+	if err = r.hideAbsence(r.bucketName, r.key, err); !errors.Is(err, object.ErrNoSuchKey) {
 		return err
 	}
 	marker, isMarker := errors.AsType[*object.DeleteMarkerError](err)

@@ -31,6 +31,7 @@ const (
 	// MaxPolicyBytes limits a session policy, which every request carries.
 	MaxPolicyBytes = 2048
 
+	accessKeyIDPrefix = "ASIA"
 	// tokenPrefix is the version of the format.
 	tokenPrefix   = "ts1"
 	maxTokenBytes = 4096
@@ -60,7 +61,7 @@ func Issue(issuer *clusterpb.AccessKey, issuerSecret string, claims *sessionpb.C
 
 func deriveAccessKeyID(token string) string {
 	digest := sha256.Sum256([]byte(token))
-	return "ASIA" + base32.StdEncoding.EncodeToString(digest[:10])
+	return accessKeyIDPrefix + base32.StdEncoding.EncodeToString(digest[:10])
 }
 
 // DeriveSecret returns the secret key of token.
@@ -88,8 +89,10 @@ func ParseToken(accessKeyID, token string) (*sessionpb.Claims, error) {
 	return claims, nil
 }
 
-// IsToken reports whether text has the form of a token of this package.
-func IsToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
+// IsSession reports whether accessKeyID and token have the form of credentials of this package.
+func IsSession(accessKeyID, token string) bool {
+	return strings.HasPrefix(accessKeyID, accessKeyIDPrefix) && strings.HasPrefix(token, tokenPrefix)
+}
 
 // CheckExpiry also refuses a session that was issued while the cluster time was far ahead.
 func CheckExpiry(claims *sessionpb.Claims, now time.Time) error {
