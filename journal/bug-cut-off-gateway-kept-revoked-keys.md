@@ -35,4 +35,4 @@ One call per node and second while control is unreachable.
 ## Limit
 
 A node keeps its map's version when it learns of a revocation from a peer, so it does not pass it on. On real processes, a gateway that reached only such a node still accepted the key after 60 s.
-That breaks no promise: the [manual](../docs/access.md#access-keys) covers gateways that reach control, or a peer that has the change from control, and states this limit.
+[A later fix](bug-old-map-authorized-revoked-key.md) removed that limit.

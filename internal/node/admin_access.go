@@ -70,7 +70,7 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			return
 		}
 		if token, hasToken := parseBearerToken(r); hasToken {
-			key := n.Control.Map().AccessKeys[sessions.findAccessKeyID(token)]
+			key := n.findAccessKey(r.Context(), sessions.findAccessKeyID(token))
 			if key == nil || findKeyRefusalReason(key) != "" {
 				w.Header().Set("WWW-Authenticate", `Bearer realm="tristore", error="invalid_token"`)
 				http.Error(w, "the session has ended", http.StatusUnauthorized)
@@ -96,12 +96,18 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 	})
 }
 
-// findAccessKey returns nil for an unknown key. It asks control first, because the key may be newer than the cached map.
+// findAccessKey returns nil for an unknown key. It first asks control or the peers if the key may be newer than the cached
+// map, or revoked since. Without an answer the cached map decides, so that an isolated node still reports its state.
 func (n *Node) findAccessKey(ctx context.Context, accessKeyID string) *clusterpb.AccessKey {
-	if accessKeyID != "" && n.Control.Map().AccessKeys[accessKeyID] == nil {
-		ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
-		defer cancel()
-		_, _ = n.Control.RefreshMap(ctx) // Without control, the cached map decides.
+	if accessKeyID == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
+	defer cancel()
+	if n.Control.Map().AccessKeys[accessKeyID] == nil {
+		_, _ = n.Control.RefreshMap(ctx)
+	} else {
+		_ = n.Control.ConfirmRights(ctx)
 	}
 	return n.Control.Map().AccessKeys[accessKeyID]
 }

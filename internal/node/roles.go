@@ -216,6 +216,7 @@ func (n *Node) startGateway() error {
 		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, ReadMaxMeasuredMs: n.Control.ReadMaxMeasuredMs, Logger: n.logger, Registerer: n.registry,
+		ConfirmRights: n.Control.ConfirmRights, CheckControl: n.Control.HeartbeatError,
 		ConfirmArchive: n.Control.ConfirmArchive, IdentityClient: destination.NewHTTPClient(n.environment.DialExternal),
 	}
 	if n.cluster.S3.Domain != "" {

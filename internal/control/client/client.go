@@ -108,6 +108,7 @@ type Client struct {
 	refusal            atomic.Pointer[error]
 	readReplicaMap     atomic.Pointer[func() *cluster.Map] // nil without a local control replica
 	updates            control.UpdateCache
+	rightsCheck        atomic.Pointer[rightsCheck]
 
 	requestOrigin   uint64
 	requestSequence atomic.Uint64
@@ -115,6 +116,7 @@ type Client struct {
 	heartbeatWake  chan struct{}
 	hintFlushToken chan struct{} // Held during FlushHints.
 	refreshWake    chan struct{}
+	keyPollWake    chan struct{}
 	mapSources     chan uint32
 	// discoveryToken is held by the one goroutine that searches for the leader.
 	discoveryToken chan struct{}
@@ -123,6 +125,7 @@ type Client struct {
 
 	mutex          sync.Mutex
 	mapChanged     chan struct{}
+	peerRights     *cluster.Map // nil unless it is newer than currentMap
 	pendingRefresh *mapRefresh
 	leader         *leaderHandle
 	hintAddresses  map[uint32]string
@@ -155,6 +158,7 @@ func New(config Config) (*Client, error) {
 		heartbeatWake:    make(chan struct{}, 1),
 		hintFlushToken:   make(chan struct{}, 1),
 		refreshWake:      make(chan struct{}, 1),
+		keyPollWake:      make(chan struct{}, 1),
 		mapSources:       make(chan uint32, 1),
 		discoveryToken:   make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}),
@@ -167,6 +171,7 @@ func New(config Config) (*Client, error) {
 		client.seeds[seed.Id] = seed
 	}
 	client.currentMap.Store(cluster.NewEmptyMap())
+	client.rightsCheck.Store(&rightsCheck{superseded: make(chan struct{})})
 	config.Identity.SetMapSource(client.getNewestMap)
 	client.storedWithdrawals = config.Identity.BuildStoredWithdrawals()
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{

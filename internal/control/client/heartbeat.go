@@ -139,7 +139,11 @@ func (c *Client) sendHeartbeat() error {
 	c.acceptTime(response, sentAt)
 	c.isRollbackExcluded.CompareAndSwap(false, response.RollbackExcluded)
 	c.isRepairIdle.Store(response.RepairIdle)
-	return c.acceptResponse(response)
+	err = c.acceptResponse(response)
+	if err == nil && c.Map().Version >= response.Version {
+		c.recordRightsCheck(sentAt)
+	}
+	return err
 }
 
 // IsRepairIdle implements cluster.ExtentTable.

@@ -143,7 +143,10 @@ func (c *Client) runMapRefreshes() {
 		if refresh == nil {
 			continue
 		}
-		refresh.err = c.readCommittedMap()
+		startTime := time.Now()
+		if refresh.err = c.readCommittedMap(); refresh.err == nil {
+			c.recordRightsCheck(startTime)
+		}
 		close(refresh.done)
 	}
 }
@@ -221,6 +224,9 @@ func (c *Client) serveCachedMap(ctx context.Context, request *controlpb.MapReque
 	if err := control.CheckClusterID(m, request.ClusterId); err != nil {
 		return nil, err
 	}
+	if request.RightsOnly {
+		return c.serveRights(ctx, request.BaseVersion)
+	}
 	encoded, err := c.updates.EncodeUpdate(m, request.BaseVersion, cluster.NeedsSecrets(c.config.Node.Roles) && control.MayReadSecrets(ctx))
 	return &controlpb.MapResponse{Version: m.Version, MapUpdate: encoded}, err
 }
@@ -234,8 +240,8 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	if err := update.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode a map update of %d bytes: %w", len(encoded), err)
 	}
-	if update.LacksSecrets && cluster.NeedsSecrets(c.config.Node.Roles) {
-		return fmt.Errorf("map version %d lacks the secrets that the roles of this node need: %w", update.Version, control.ErrForbidden)
+	if err := c.checkSecrets(update); err != nil {
+		return err
 	}
 	if update.Header != nil {
 		if err := c.config.Identity.AcceptMap(update); err != nil {
@@ -244,22 +250,39 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	current := c.Map()
+	next, err := buildNextMap(c.Map(), update)
+	if err == nil {
+		c.publishMapLocked(next)
+	}
+	return err
+}
+
+func (c *Client) checkSecrets(update *clusterpb.MapUpdate) error {
+	if update.LacksSecrets && cluster.NeedsSecrets(c.config.Node.Roles) {
+		return fmt.Errorf("map version %d lacks the secrets that the roles of this node need: %w", update.Version, control.ErrForbidden)
+	}
+	return nil
+}
+
+// buildNextMap returns current if update is not newer.
+func buildNextMap(current *cluster.Map, update *clusterpb.MapUpdate) (*cluster.Map, error) {
 	if update.Header.GetRecoveryIncarnation() > current.Header.RecoveryIncarnation && cluster.IsSeparatedByRecovery(max(current.Version, update.BaseVersion), update.Version) {
 		// A recovery of control has modified every entity, so those that update lacks were lost.
 		current = cluster.NewEmptyMap()
 		update.BaseVersion = 0
 	}
-	next, err := current.Apply(update)
-	if err != nil || next == current {
-		return err
-	}
-	c.publishMapLocked(next)
-	return nil
+	return current.Apply(update)
 }
 
+// publishMapLocked caches next. It keeps the rights from peers until a map is as new as they are.
 func (c *Client) publishMapLocked(next *cluster.Map) {
-	c.currentMap.Store(next)
-	close(c.mapChanged)
-	c.mapChanged = make(chan struct{})
+	if c.peerRights != nil && c.peerRights.Version > next.Version {
+		next = applyPeerRights(next, c.peerRights)
+	} else {
+		c.peerRights = nil
+	}
+	if c.currentMap.Swap(next) != next {
+		close(c.mapChanged)
+		c.mapChanged = make(chan struct{})
+	}
 }

@@ -1,112 +1,106 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/timing"
 )
 
-const (
-	keyPollInterval = time.Second
-	// keyPollDelay is the time without a heartbeat before the first poll, so that an election causes none.
-	keyPollDelay = 5 * time.Second
-)
-
-// keyPoller selects the peers from which a node without control learns of revocations, changed scopes and policies.
-// If control itself is down, no peer has such a change, and the node keeps serving with its keys.
-type keyPoller struct {
-	disconnectedDuration time.Duration
-	// queue holds the nodes that the current round has not polled, in random order.
-	queue []uint32
+// getRightsMap returns the newest map that the node has from control or from peers. Only its rights are complete.
+func (c *Client) getRightsMap() *cluster.Map {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.peerRights, c.Map())
 }
 
-func (c *Client) runKeyPolls() {
-	var poller keyPoller
-	for timing.Sleep(c.lifetime, keyPollInterval) {
-		if nodeID := poller.choosePeer(c); nodeID != 0 {
-			c.goroutines.Go(func() { c.pollKeyChanges(nodeID) })
-		}
+// serveRights answers a request with RightsOnly.
+func (c *Client) serveRights(ctx context.Context, baseVersion uint64) (response *controlpb.MapResponse, err error) {
+	holdsSecrets := cluster.NeedsSecrets(c.config.Node.Roles)
+	response = &controlpb.MapResponse{}
+	if holdsSecrets || c.HeartbeatError() == nil { // The age precedes the map, which is then at least as new.
+		response.RightsAgeNs = new(int64(c.getRightsAge(time.Now())))
 	}
+	m := c.getRightsMap()
+	if response.Version = m.Version; m.Version <= baseVersion {
+		return response, nil
+	}
+	update := m.BuildUpdate(baseVersion)
+	if !holdsSecrets || !control.MayReadSecrets(ctx) {
+		cluster.RemoveSecrets(update)
+	}
+	rights := &clusterpb.MapUpdate{BaseVersion: baseVersion, Version: m.Version, Header: update.Header, LacksSecrets: update.LacksSecrets}
+	for _, key := range update.AccessKeys {
+		rights.AccessKeys = append(rights.AccessKeys, copyKeyRights(&clusterpb.AccessKey{Id: key.Id}, key))
+	}
+	for _, bucket := range update.Buckets {
+		rights.Buckets = append(rights.Buckets, &clusterpb.Bucket{ModifiedVersion: bucket.ModifiedVersion, Id: bucket.Id, State: bucket.State, Access: bucket.Access})
+	}
+	response.MapUpdate, err = rights.MarshalVT()
+	return response, err
 }
 
-// choosePeer returns the node to poll in this keyPollInterval, or zero.
-func (p *keyPoller) choosePeer(c *Client) uint32 {
-	if c.HeartbeatError() == nil || c.Refusal() != nil {
-		*p = keyPoller{}
-		return 0
-	}
-	if p.disconnectedDuration += keyPollInterval; p.disconnectedDuration < keyPollDelay {
-		return 0
-	}
-	if len(p.queue) == 0 {
-		p.queue = listKeySources(c.Map())
-		rand.Shuffle(len(p.queue), func(i, j int) { p.queue[i], p.queue[j] = p.queue[j], p.queue[i] })
-	}
-	for len(p.queue) > 0 {
-		nodeID := p.queue[0]
-		if p.queue = p.queue[1:]; nodeID != c.config.Node.Id && c.transport.IsReachable(nodeID) {
-			return nodeID
-		}
-	}
-	return 0
-}
-
-// listKeySources returns the nodes that hold every secret key. Any other node would gain rights by changing a scope.
-func listKeySources(m *cluster.Map) (nodeIDs []uint32) {
-	for _, node := range m.Nodes {
-		if node.State != clusterpb.Node_REMOVED && (node.Roles.GetGateway() || node.Roles.GetControl()) {
-			nodeIDs = append(nodeIDs, node.Id)
-		}
-	}
-	return nodeIDs
-}
-
-// pollKeyChanges applies the changes of rights in the map of nodeID to the cached map. That keeps its version, so
-// the next update from control repeats them. The peer's whole map is of no use, because it may lack the secrets.
-func (c *Client) pollKeyChanges(nodeID uint32) {
+// fetchRights returns the changes of rights that nodeID has and this node lacks, and the age of its last check.
+func (c *Client) fetchRights(nodeID uint32) (update *clusterpb.MapUpdate, age time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
 	defer cancel()
-	update := &clusterpb.MapUpdate{}
-	response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
-	if err == nil {
-		err = update.UnmarshalVT(response.MapUpdate)
-	}
+	request := &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: c.getRightsMap().Version, RightsOnly: true}
+	response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)
 	if err != nil {
-		c.logger.Debug("fetch the access keys from a peer", "peer", nodeID, "error", err)
-		return
+		return nil, 0, err
+	}
+	update, age = &clusterpb.MapUpdate{}, unknownRightsAge
+	if response.RightsAgeNs != nil {
+		age = max(0, time.Duration(*response.RightsAgeNs))
+	}
+	return update, age, update.UnmarshalVT(response.MapUpdate)
+}
+
+// acceptPeerRights applies an update from a key source to the rights in the cached map. That keeps its version, so the next
+// update from control repeats them.
+func (c *Client) acceptPeerRights(update *clusterpb.MapUpdate) error {
+	if err := c.checkSecrets(update); err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if next := applyPeerRights(c.Map(), update); next != nil {
-		c.publishMapLocked(next)
+	current := cmp.Or(c.peerRights, c.Map())
+	next, err := buildNextMap(current, update)
+	if err != nil || next == current {
+		return err
 	}
+	c.peerRights = next
+	c.publishMapLocked(c.Map())
+	return nil
 }
 
-// applyPeerRights returns m with the newer rights of update, or nil if there are none.
-func applyPeerRights(m *cluster.Map, update *clusterpb.MapUpdate) *cluster.Map {
-	peerMap, err := m.Apply(update)
-	if err != nil || peerMap == m {
-		return nil
-	}
+// lacksRights reports whether update, which may lack the secrets, changes a right of m.
+func lacksRights(m *cluster.Map, update *clusterpb.MapUpdate) bool {
+	return slices.ContainsFunc(update.AccessKeys, func(key *clusterpb.AccessKey) bool {
+		return m.IsKeyActive(key.Id) && key.ModifiedVersion > m.AccessKeys[key.Id].ModifiedVersion
+	}) || slices.ContainsFunc(update.Buckets, func(bucket *clusterpb.Bucket) bool {
+		return m.Buckets[bucket.Id] != nil && bucket.Access.GetVersion() > m.Buckets[bucket.Id].Access.GetVersion()
+	}) || update.Header != nil && m.Settings().GetAllowAnonymousReads() && !update.Header.Settings.GetAllowAnonymousReads()
+}
+
+// applyPeerRights returns m with the rights of peerMap, which is newer, or m itself if they are the same.
+func applyPeerRights(m, peerMap *cluster.Map) *cluster.Map {
 	change := &clusterpb.MapUpdate{AccessKeys: findKeyChanges(m, peerMap), Buckets: findBucketAccessChanges(m, peerMap)}
 	if m.Settings().GetAllowAnonymousReads() && !peerMap.Settings().GetAllowAnonymousReads() {
 		change.Header = m.Header.CloneVT()
 		change.Header.Settings.AllowAnonymousReads = false
 	}
 	if change.SizeVT() == 0 {
-		return nil
+		return m
 	}
 	change.BaseVersion, change.Version = m.Version, m.Version+1
-	next, err := m.Apply(change)
-	if err != nil {
-		return nil
-	}
+	next, _ := m.Apply(change) // It fails only for another base version.
 	next.Version = m.Version
 	return next
 }
@@ -120,14 +114,18 @@ func findKeyChanges(m, peerMap *cluster.Map) (changed []*clusterpb.AccessKey) {
 			peerKey = &clusterpb.AccessKey{ModifiedVersion: peerMap.Version, Revoked: true}
 		}
 		if !key.Revoked && peerKey.ModifiedVersion > key.ModifiedVersion {
-			next := key.CloneVT()
-			next.ModifiedVersion, next.Revoked, next.Scopes = peerKey.ModifiedVersion, peerKey.Revoked, peerKey.Scopes
-			next.BypassGovernance, next.Policy, next.Role = peerKey.BypassGovernance, peerKey.Policy, peerKey.Role
-			next.RevokedSessionVersion, next.RevokedSubjects = peerKey.RevokedSessionVersion, peerKey.RevokedSubjects
-			changed = append(changed, next)
+			changed = append(changed, copyKeyRights(key.CloneVT(), peerKey))
 		}
 	}
 	return changed
+}
+
+// copyKeyRights returns target with the fields of source that can change while a key is active.
+func copyKeyRights(target, source *clusterpb.AccessKey) *clusterpb.AccessKey {
+	target.ModifiedVersion, target.Revoked, target.Scopes = source.ModifiedVersion, source.Revoked, source.Scopes
+	target.BypassGovernance, target.Policy, target.Role = source.BypassGovernance, source.Policy, source.Role
+	target.RevokedSessionVersion, target.RevokedSubjects = source.RevokedSessionVersion, source.RevokedSubjects
+	return target
 }
 
 // findBucketAccessChanges keeps the ModifiedVersion of each bucket, because its other fields can be outdated.

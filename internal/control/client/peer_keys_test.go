@@ -28,12 +28,16 @@ func TestPeerCanRevokeKeysButNotAddOrRestoreThem(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	changed := applyPeerRights(m, &clusterpb.MapUpdate{BaseVersion: 1, Version: 9, Header: &clusterpb.Header{TombstoneFloor: 5}, AccessKeys: []*clusterpb.AccessKey{
+	peerMap, err := m.Apply(&clusterpb.MapUpdate{BaseVersion: 1, Version: 9, Header: &clusterpb.Header{TombstoneFloor: 5}, AccessKeys: []*clusterpb.AccessKey{
 		{Id: "added", ModifiedVersion: 7},
 		{Id: "kept", ModifiedVersion: 1},
 		{Id: "narrowed", ModifiedVersion: 8, Admin: true, Scopes: []*clusterpb.Scope{{}}},
 		{Id: "restored", ModifiedVersion: 9},
-	}}).AccessKeys
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	changed := applyPeerRights(m, peerMap).AccessKeys
 	narrowed := changed["narrowed"]
 	if changed["added"] != nil || changed["kept"] != m.AccessKeys["kept"] || !changed["restored"].GetRevoked() || !changed["dropped"].GetRevoked() || narrowed.GetSecret() != "secret" || narrowed.GetAdmin() || len(narrowed.GetScopes()) != 1 {
 		t.Fatalf("the changes are %v, expected one revocation and one new scope", changed)
@@ -47,7 +51,7 @@ func TestOnlyNodesWithSecretsAreSourcesOfKeyChanges(t *testing.T) {
 		3: {Id: 3, Roles: &clusterpb.Roles{Storage: true, Index: true}},
 		4: {Id: 4, Roles: &clusterpb.Roles{Gateway: true}, State: clusterpb.Node_REMOVED},
 	}}
-	if actual := slices.Sorted(slices.Values(listKeySources(m))); !slices.Equal(actual, []uint32{1, 2}) {
+	if actual := slices.Sorted(slices.Values((&peerGroup{hasSecrets: true}).listNodes(m))); !slices.Equal(actual, []uint32{1, 2}) {
 		t.Errorf("the sources are nodes %v, expected 1 and 2", actual)
 	}
 }

@@ -1594,6 +1594,7 @@ type MapRequest struct {
 	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	BaseVersion    uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	NeedsMapSource bool                   `protobuf:"varint,3,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"` // A call has timed out, so the leader names a source in place of any large update.
+	RightsOnly     bool                   `protobuf:"varint,170,opt,name=rights_only,json=rightsOnly,proto3" json:"rights_only,omitempty"`             // To a peer: only the header and the rights of keys and buckets, also those that it has from other peers.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1649,6 +1650,13 @@ func (x *MapRequest) GetNeedsMapSource() bool {
 	return false
 }
 
+func (x *MapRequest) GetRightsOnly() bool {
+	if x != nil {
+		return x.RightsOnly
+	}
+	return false
+}
+
 // MapResponse answers a MapRequest or a heartbeat. It has no version if the sender has no newer map.
 type MapResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1662,6 +1670,7 @@ type MapResponse struct {
 	SiteTimesNs      []int64 `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
 	MeasuredTimeNs   int64   `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"`   // In the answer to a heartbeat: the measured time of cluster.ClockHistory, or zero.
 	RollbackExcluded bool    `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
+	RightsAgeNs      *int64  `protobuf:"varint,170,opt,name=rights_age_ns,json=rightsAgeNs,proto3,oneof" json:"rights_age_ns,omitempty"`       // In the answer to rights_only: the time since the sender's last check of its rights.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1757,6 +1766,13 @@ func (x *MapResponse) GetRollbackExcluded() bool {
 		return x.RollbackExcluded
 	}
 	return false
+}
+
+func (x *MapResponse) GetRightsAgeNs() int64 {
+	if x != nil && x.RightsAgeNs != nil {
+		return *x.RightsAgeNs
+	}
+	return 0
 }
 
 // RewriteRequest renews the leases of a node's batch, or asks for a batch. It needs release.RewriteLeases.
@@ -2692,13 +2708,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpace\x12/\n" +
 	"\x04keys\x18L \x01(\v2\x1b.tristore.control.KeyReportR\x04keysB\x10\n" +
-	"\x0e_boot_clock_ns\"x\n" +
+	"\x0e_boot_clock_ns\"\x9a\x01\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12(\n" +
-	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\"\xe8\x02\n" +
+	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\x12 \n" +
+	"\vrights_only\x18\xaa\x01 \x01(\bR\n" +
+	"rightsOnly\"\xa4\x03\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2712,7 +2730,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"time_epoch\x18H \x01(\x04R\ttimeEpoch\x12\"\n" +
 	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12)\n" +
 	"\x10measured_time_ns\x18\x8c\x01 \x01(\x10R\x0emeasuredTimeNs\x12+\n" +
-	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\"\xa2\x01\n" +
+	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\x12(\n" +
+	"\rrights_age_ns\x18\xaa\x01 \x01(\x03H\x00R\vrightsAgeNs\x88\x01\x01B\x10\n" +
+	"\x0e_rights_age_ns\"\xa2\x01\n" +
 	"\x0eRewriteRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
@@ -2916,6 +2936,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_RevokeKeys)(nil),
 	}
 	file_internal_control_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

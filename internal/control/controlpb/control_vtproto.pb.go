@@ -520,6 +520,7 @@ func (m *MapRequest) CloneVT() *MapRequest {
 	r.ClusterId = m.ClusterId
 	r.BaseVersion = m.BaseVersion
 	r.NeedsMapSource = m.NeedsMapSource
+	r.RightsOnly = m.RightsOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -552,6 +553,10 @@ func (m *MapResponse) CloneVT() *MapResponse {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SiteTimesNs = tmpContainer
+	}
+	if rhs := m.RightsAgeNs; rhs != nil {
+		tmpVal := *rhs
+		r.RightsAgeNs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1724,6 +1729,9 @@ func (this *MapRequest) EqualVT(that *MapRequest) bool {
 	if this.NeedsMapSource != that.NeedsMapSource {
 		return false
 	}
+	if this.RightsOnly != that.RightsOnly {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1771,6 +1779,9 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 		return false
 	}
 	if this.MeasuredTimeNs != that.MeasuredTimeNs {
+		return false
+	}
+	if p, q := this.RightsAgeNs, that.RightsAgeNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3625,6 +3636,18 @@ func (m *MapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RightsOnly {
+		i--
+		if m.RightsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.NeedsMapSource {
 		i--
 		if m.NeedsMapSource {
@@ -3678,6 +3701,13 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RightsAgeNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RightsAgeNs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MeasuredTimeNs != 0 {
 		i -= 8
@@ -5080,6 +5110,9 @@ func (m *MapRequest) SizeVT() (n int) {
 	if m.NeedsMapSource {
 		n += 2
 	}
+	if m.RightsOnly {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5118,6 +5151,9 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.MeasuredTimeNs != 0 {
 		n += 10
+	}
+	if m.RightsAgeNs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RightsAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8748,6 +8784,26 @@ func (m *MapRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsMapSource = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RightsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RightsOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9019,6 +9075,26 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MeasuredTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RightsAgeNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RightsAgeNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,55 @@
+# A map of any age authorized requests, and peers did not pass on revocations
+
+## Found
+
+A model that tested access rights on real processes. An [earlier entry](bug-cut-off-gateway-kept-revoked-keys.md) had recorded the second half as a limit.
+
+## Symptom
+
+- A gateway resumed from `SIGSTOP`, and executed the deletions of a key that had been revoked 15 s before they were sent.
+- A gateway reached only a peer that had a revocation from another peer. It still accepted the key after 90 s.
+
+## Cause
+
+Nothing measured the age of the cached map. After a pause, the queued requests raced with the first heartbeat. The same holds at the end of a
+partition: a request is authorized just before it, and its call to the index is repeated until it succeeds.
+
+A node kept the version of its map when it took rights from a peer, and served only the changes up to that version.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A lease from control | Rejected: an outage of control would stop all reads. |
+| Take the peer's whole map, so that its version rises | Rejected: a peer could add keys, and change the placement on a node that cannot check it. |
+| Serve the modified rows of the cached map | Rejected: the relay lacks keys that are newer than its own map, and would omit their revocations. |
+| Any answer of a peer confirms the rights | Rejected on paper: the gateways of a site that is cut off would confirm each other until it returns. |
+| Refuse a key whose row a storage node has changed | Not built: buckets would need a second mechanism. The gateway refuses all requests instead. |
+
+## Fix
+
+A node records when it sent the last request whose answer brought its rights up to date. `ConfirmRights` precedes each admission and follows each body, and waits while that is over 2 s ago.
+At 1.2 s a gateway starts to poll one gateway or control node in each site, so an election delays no request.
+
+- A peer's answer carries the age of its own check, which the node takes over.
+- Answers from another site renew the check, once the node has had contact for 3 s. That keeps reads going while control is down, and gives a node that resumes time to connect.
+- Storage and index nodes are polled last. They supply no rights, but one that has a change from control prevents the renewal.
+
+The rights from peers are a second map with its own version. The node serves that map, and applies it on top of each older update from control, which could undo a revocation before.
+
+The admin API asks in the same way, but after 2 s the cached map decides, because an isolated node must still report its state. Control checks the key again when it commits a change.
+
+## Tests
+
+`TestPeersPassOnChangesOfRights`, `TestReturningGatewayAcceptsNoRevokedKey` and `TestGatewayWithoutKeySourcesStopsWhenItMissesAChange` fail without the fix.
+`TestReadsWaitForNoCheckOfRightsWhileControlIsDown` covers the cost.
+
+## Cost
+
+One reading of the clock at the admission, and one at the end of a body. Without control, each gateway makes about three small calls per second.
+A gateway that reaches no other site answers `SlowDown` after 5 s. The two new fields of `GetCachedMap` are optional, and need no cluster version.
+
+## Limits
+
+A deposed leader answers heartbeats for up to 3 s, which adds to the delay of a revocation. Each relay adds up to 1.2 s.
+Gateways of two sites that reach each other, but neither control nor any peer that has a change, keep their rights, because that looks like an outage of control.
