@@ -53,6 +53,12 @@ type Event struct {
 	IsDeleteMarker bool
 }
 
+// DeletesVersion reports whether a deletion has permanently removed the version VersionID, if the key had one. That includes
+// a null delete marker, which replaces the key's null version. An overwrite is no deletion.
+func (e *Event) DeletesVersion() bool {
+	return e.Kind == Deleted && !e.IsDeleteMarker || e.Kind == MarkerCreated && e.VersionID == object.NullVersionID && e.Origin != OriginUndelete
+}
+
 func decodeEvent(stored *indexpb.FeedEvent, sequence uint64, segmentTimeMs int64) Event {
 	event := Event{
 		Kind: stored.Kind, Origin: stored.Origin, Key: string(stored.Key), EndKey: string(stored.EndKey), VersionID: object.NullVersionID,

@@ -46,13 +46,16 @@ func (s *Service) DeleteExpiredSegments(ctx context.Context) (*clusterpb.Erasure
 		}
 	}
 	erasedBeforeMs, retention := now.UnixMilli(), cluster.ComputeFeedRetention(clusterMap.Settings())
+	isExpired := func(modified time.Time) bool {
+		return clusterMap.Header.ClockHistory.HasElapsed(modified, now, retention)
+	}
 	for bucketID := range clusterMap.Buckets {
 		bucket := findBucket(clusterMap, bucketID)
 		if version := bucket.GetAppliedConfigurationVersion(); version != bucket.GetConfigurationVersion() {
 			erasedBeforeMs = min(erasedBeforeMs, max(int64(version), bucket.CreatedMs)) // Its ranges may have the outboxes of a feed that has ended.
 		}
 		if feed := bucket.GetFeed(); feed != nil {
-			start, err := s.expireSegments(ctx, s.openStore(feedKey{bucketID, feed.Id}), now.Add(-retention))
+			start, err := s.expireSegments(ctx, s.openStore(feedKey{bucketID, feed.Id}), isExpired)
 			erasedBeforeMs, failures = min(erasedBeforeMs, max(start.watermarkMs, int64(feed.Id))), append(failures, err)
 		}
 	}
@@ -77,12 +80,12 @@ func (s *Service) listStoredFeeds(ctx context.Context) (keys []feedKey, err erro
 	}
 }
 
-// expireSegments deletes the segments from before cutoff, except the newest one, and returns the start of the rest.
-func (s *Service) expireSegments(ctx context.Context, store segmentStore, cutoff time.Time) (feedStart, error) {
+// expireSegments deletes the expired segments, except the newest one, and returns the start of the rest.
+func (s *Service) expireSegments(ctx context.Context, store segmentStore, isExpired func(modified time.Time) bool) (feedStart, error) {
 	start, err := store.readStart(ctx)
 	for err == nil {
 		var next feedStart
-		if next, err = findNextStart(ctx, store, start, cutoff); err != nil || next == start {
+		if next, err = findNextStart(ctx, store, start, isExpired); err != nil || next == start {
 			break
 		}
 		if _, err = store.bucket.Put(ctx, store.formatStartKey(next), nil, object.Conditions{}); err == nil {
@@ -96,7 +99,7 @@ func (s *Service) expireSegments(ctx context.Context, store segmentStore, cutoff
 }
 
 // findNextStart examines one page of segments from start on.
-func findNextStart(ctx context.Context, store segmentStore, start feedStart, cutoff time.Time) (feedStart, error) {
+func findNextStart(ctx context.Context, store segmentStore, start feedStart, isExpired func(modified time.Time) bool) (feedStart, error) {
 	page, err := store.bucket.List(ctx, store.segmentPrefix, store.formatSegmentKey(start.number+listLimit), listLimit)
 	if err != nil {
 		return start, err
@@ -110,7 +113,7 @@ func findNextStart(ctx context.Context, store segmentStore, start feedStart, cut
 		if number < start.number {
 			continue
 		}
-		if !page.Entries[i].Modified.Before(cutoff) {
+		if !isExpired(page.Entries[i].Modified) {
 			break
 		}
 		lastExpiredNumber = number

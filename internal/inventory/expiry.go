@@ -92,7 +92,7 @@ func (s *Service) expireFiles(ctx context.Context, task *jobs.Task, bucket *clus
 			}
 			subject := lifecycle.Subject{Key: entry.Key, HasContent: !entry.IsDeleteMarker, Size: uint64(entry.Size)}
 			rule, _ := lifecycle.Rules(bucket.LifecycleRules).FindExpiration(subject, entry.Modified)
-			if rule != nil && !entry.IsNoncurrent || now.Sub(entry.Modified) < Retention {
+			if rule != nil && !entry.IsNoncurrent || !s.Source.Map().Header.ClockHistory.HasElapsed(entry.Modified, now, Retention) {
 				hasFiles = true
 				continue
 			}

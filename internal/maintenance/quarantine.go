@@ -30,7 +30,7 @@ func (q FileQuarantine) HasBegun(shard drive.Shard, now time.Time) bool {
 // HasEnded reports whether shard has been in quarantine for period.
 func (q FileQuarantine) HasEnded(shard drive.Shard, now time.Time, period time.Duration, history *clusterpb.ClockHistory) bool {
 	start, hasBegun := q[shard]
-	return hasBegun && history.DiscountSteps(now, period).Sub(start) >= period
+	return hasBegun && history.HasElapsed(start, now, period)
 }
 
 // RestoreExtent undoes the quarantine of an extent to which the index refers. Repair and

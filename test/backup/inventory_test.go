@@ -22,6 +22,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/jobs"
@@ -84,6 +85,19 @@ func (f *fixture) readInventory(name string) (files [][]byte) {
 	return files
 }
 
+// laterSource has the map of a cluster in which offset has elapsed.
+type laterSource struct {
+	cluster.Source
+	offset time.Duration
+}
+
+func (s laterSource) Map() *cluster.Map {
+	m := *s.Source.Map()
+	m.Header = m.Header.CloneVT()
+	m.Header.ClockHistory.ElapsedMs += s.offset.Milliseconds()
+	return &m
+}
+
 func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		require(f.client.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: new(target)}))(f)
@@ -137,11 +151,15 @@ func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 		f.putObject(target, foreignKey, "")
 		require(f.client.DeleteBucketInventoryConfiguration(f.ctx, &s3.DeleteBucketInventoryConfigurationInput{Bucket: new(source), Id: new("csv")}))(f)
 		bucket := systembuckettest.NewMemory()
-		runJobsAhead := func(offset time.Duration) {
+		runJobsAhead := func(offset time.Duration, isStep bool) {
 			for _, nodeIndex := range gatewayIndexes[1:] {
 				gateway := f.Node(nodeIndex)
+				var mapSource cluster.Source = gateway.Control
+				if !isStep {
+					mapSource = laterSource{gateway.Control, offset}
+				}
 				service := &inventory.Service{Config: inventory.Config{
-					Source: gateway.Control, Buckets: gateway.Control, Store: gateway.Store, Index: gateway.Index, Feeds: gateway.Feeds,
+					Source: mapSource, Buckets: gateway.Control, Store: gateway.Store, Index: gateway.Index, Feeds: gateway.Feeds,
 					WaitForTime: func(context.Context) (time.Time, error) { return time.Now().Add(offset), nil },
 				}}
 				defer jobs.Start(jobs.Config{
@@ -155,12 +173,17 @@ func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 			offset        time.Duration
 			manifestCount int
 		}{{time.Hour, 3}, {24 * time.Hour, 3}, {26 * time.Hour, 4}} {
-			runJobsAhead(step.offset)
+			runJobsAhead(step.offset, false)
 			if keys := f.listTargetKeys("", "manifest.json"); len(keys) != step.manifestCount {
 				f.t.Errorf("after %v, the manifests are %q, expected %d", step.offset, keys, step.manifestCount)
 			}
 		}
-		runJobsAhead(inventory.Retention + time.Hour)
+		keysBeforeStep := f.listTargetKeys("reports/"+source+"/csv/", "")
+		runJobsAhead(2*inventory.Retention, true)
+		if keys := f.listTargetKeys("reports/"+source+"/csv/", ""); !slices.Equal(keys, keysBeforeStep) {
+			f.t.Errorf("after a step of the time, the keys are %q, expected %q", keys, keysBeforeStep)
+		}
+		runJobsAhead(inventory.Retention+time.Hour, false)
 		if keys := f.listTargetKeys("reports/"+source+"/csv/", ""); !slices.Equal(keys, []string{foreignKey}) {
 			f.t.Errorf("after the retention, the keys are %q, expected only %q", keys, foreignKey)
 		}

@@ -42,6 +42,12 @@ func (h *ClockHistory) DiscountSteps(now time.Time, period time.Duration) time.T
 	return time.UnixMilli(min(cutoffMs, startMs+startOffsetMs) + period.Milliseconds())
 }
 
+// HasElapsed reports whether period has passed between the cluster times start and now, however the cluster time has stepped.
+// Every age that permits a deletion comes from it.
+func (h *ClockHistory) HasElapsed(start, now time.Time, period time.Duration) bool {
+	return h.DiscountSteps(now, period).Sub(start) >= period
+}
+
 // RevertSteps returns what now would be without the steps since the history had offsetMs. A nil history has no steps.
 func (h *ClockHistory) RevertSteps(now time.Time, offsetMs int64) time.Time {
 	if h == nil {

@@ -104,7 +104,7 @@ func (g groupConditions) needsCollection(row *clusterpb.Extent) bool {
 		return false
 	case row.State == clusterpb.Extent_QUARANTINED:
 		period := max(cluster.Duration(settings.QuarantinePeriodMs), cluster.MaxRecoveryPointAge)
-		return g.clusterMap.Header.ClockHistory.DiscountSteps(g.now, period).Sub(time.UnixMilli(row.QuarantinedMs)) >= period
+		return g.clusterMap.Header.ClockHistory.HasElapsed(time.UnixMilli(row.QuarantinedMs), g.now, period)
 	default:
 		isDue := g.now.UnixMilli()-row.MeasuredMs >= settings.AuditPeriodMs
 		return row.State == clusterpb.Extent_SEALED && !cluster.IsRecoveryExtent(row.Id) && isDue

@@ -95,11 +95,11 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, span index
 		for _, listed := range uploads {
 			initiated := time.UnixMilli(listed.Upload.InitiatedMs)
 			isDue := func() bool {
-				age := e.Source.Map().Header.ClockHistory.DiscountSteps(now, maxAge).Sub(initiated)
+				isExpired := e.Source.Map().Header.ClockHistory.HasElapsed(initiated, now, maxAge)
 				if initiated.After(now) {
-					age = e.measureFutureAge(listed.Upload.UploadId, maxAge)
+					isExpired = e.measureFutureAge(listed.Upload.UploadId, maxAge) > maxAge
 				}
-				return age > maxAge && !e.hasAbortRule(bucketID, listed.Key)
+				return isExpired && !e.hasAbortRule(bucketID, listed.Key)
 			}
 			if !isDue() {
 				continue

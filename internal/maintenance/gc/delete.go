@@ -35,7 +35,7 @@ func planAction(row *clusterpb.Extent, collectableEpoch uint64, now time.Time, q
 		return actionReclaim
 	case row.GetState() != clusterpb.Extent_QUARANTINED:
 		return actionNone
-	case history.DiscountSteps(now, quarantinePeriod).Sub(start) >= quarantinePeriod:
+	case history.HasElapsed(start, now, quarantinePeriod):
 		return actionEndQuarantine
 	case now.Sub(start) < -quarantinePeriod: // The start time is wrong, and waiting for it could take years.
 		return actionRestartQuarantine

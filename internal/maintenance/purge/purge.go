@@ -151,7 +151,7 @@ func (p purger) eraseSetAsideStores(ctx context.Context, host *replication.Host,
 	paths, err := host.ListSetAsideStores()
 	switch {
 	case err != nil || len(paths) == 0:
-	case header.ClockHistory.DiscountSteps(time.UnixMilli(nowMs), cluster.Duration(retentionMs)).UnixMilli()-startedMs < retentionMs:
+	case !header.ClockHistory.HasElapsed(time.UnixMilli(startedMs), time.UnixMilli(nowMs), cluster.Duration(retentionMs)):
 		err = fmt.Errorf("in quarantine until %s", time.UnixMilli(startedMs+retentionMs).UTC().Format(time.RFC3339))
 	default:
 		err = p.deleteSetAsideStores(ctx, host, paths)
