@@ -544,10 +544,41 @@ func TestPrepareCommitCountsDamageThatControlHasRecorded(t *testing.T) {
 	})
 }
 
+func TestPrepareCommitCountsDamageInAnOpenExtentAndLeavesIt(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		upload := writer.NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		extenttest.RequireNoError(t, err)
+		time.Sleep(200 * time.Millisecond)
+		f.table.ReportDamage(record.Locator.ExtentId, erasure.SlotSetOf(0, 1))
+		_, err = upload.PrepareCommit(t.Context())
+		extenttest.RequireError(t, err, extent.ErrUnavailable)
+		if next := f.writeRecords(writer, 1000)[0]; next.Locator.ExtentId == record.Locator.ExtentId {
+			t.Errorf("the next record is in the damaged extent %#x", next.Locator.ExtentId)
+		}
+	})
+}
+
+func TestPrepareCommitAsksTheDrivesWhileControlIsSilent(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		upload := f.startWriter(writerConfig{}).NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		extenttest.RequireNoError(t, err)
+		time.Sleep(5 * time.Second)
+		defer f.table.Pause()()
+		for slot, expected := range []error{nil, extent.ErrUnavailable} {
+			f.flipBit(record.Locator.ExtentId, slot, record.Locator.StripeBlock)
+			_, err = upload.PrepareCommit(t.Context())
+			extenttest.RequireError(t, err, expected)
+		}
+	})
+}
+
 func TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		f.updateHeader(func(header *clusterpb.Header) {
-			header.ClusterVersion, header.Settings.ExtentMaxAgeMs = uint32(release.Release040), 4000
+			header.ClusterVersion, header.Settings.ExtentMaxAgeMs = uint32(release.SkippedShards), 4000
 		})
 		writer := f.startWriter(writerConfig{})
 		upload := writer.NewUpload()

@@ -17,12 +17,12 @@ import (
 // MaxPartCount is the largest part number.
 const MaxPartCount = 10000
 
-// maxCompletionAttempts bounds the repetitions of a completion whose parts are replaced while it runs.
+// maxCompletionAttempts bounds the repetitions of a completion whose parts are replaced or written again while it runs.
 const maxCompletionAttempts = 3
 
 // CompleteUpload commits the object. Repeating it returns the same Info.
 func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	info, err := s.completePeekedUpload(ctx, address, uploadID, completion)
+	info, err := s.completeCurrentUpload(ctx, address, uploadID, completion)
 	// A delayed attempt can replace a part by the same bytes, so only another read shows whether the list is wrong.
 	for attemptCount := 0; attemptCount < maxCompletionAttempts && errors.Is(err, index.ErrPartChanged); attemptCount++ {
 		info, err = s.completeCurrentUpload(ctx, address, uploadID, completion)
@@ -42,65 +42,31 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 	return current.Info, completion.checkRow(current.row)
 }
 
-// completePeekedUpload saves the round trip of a linearizable read. The commit requires the version ID of each part, which
-// determines all that the object's row takes from it, and an upload's row never changes. A stale peek therefore commits nothing,
-// but it justifies no refusal either: every failure before the commit is index.ErrPartChanged.
-func (s *Store) completePeekedUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	id := parseUploadID(uploadID)
-	if id == nil || !s.config.Index.IsPeekUseful() {
-		return Info{}, index.ErrPartChanged
-	}
-	upload, storedParts := s.config.Index.PeekUpload(ctx, address.toKey(), id, MaxPartCount)
-	if upload == nil {
-		return Info{}, index.ErrPartChanged
-	}
-	var headers []Header
-	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
-		_, headers, err = s.openHeaders(ctx, upload.Envelope, upload.Headers)
-		return err
-	})
-	if err != nil {
-		return Info{}, index.ErrPartChanged
-	}
-	row, versions, err := s.prepareCompletion(ctx, upload, storedParts, completion)
-	if err != nil {
-		return Info{}, index.ErrPartChanged
-	}
-	return s.commitCompletion(ctx, address, upload.UploadId, row, headers, versions, completion)
-}
-
+// completeCurrentUpload returns index.ErrPartChanged if it has to be repeated.
 func (s *Store) completeCurrentUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	prefetch := s.prefetchEvidence(ctx, address, uploadID)
 	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
 	if err != nil {
 		return Info{}, err
 	}
-	row, versions, err := s.prepareCompletion(ctx, upload, storedParts, completion)
+	parts, err := selectParts(storedParts, completion.Parts)
 	if err != nil {
 		return Info{}, err
 	}
-	return s.commitCompletion(ctx, address, upload.UploadId, row, headers, versions, completion)
-}
-
-// prepareCompletion checks completion against storedParts, and returns the object's row and the versions of its parts.
-func (s *Store) prepareCompletion(
-	ctx context.Context, upload *indexpb.Upload, storedParts []*indexpb.Part, completion Completion,
-) (*indexpb.Object, []*indexpb.PartVersion, error) {
-	parts, err := selectParts(storedParts, completion.Parts)
-	if err != nil {
-		return nil, nil, err
-	}
 	row, err := buildMultipartRow(upload, parts, completion)
 	if err != nil {
-		return nil, nil, err
+		return Info{}, err
 	}
-	if err := s.checkPartDurability(ctx, parts); err != nil {
-		return nil, nil, translateError(err)
+	if err := s.ensurePartDurability(ctx, address, parts, prefetch); err != nil {
+		return Info{}, translateError(err)
 	}
 	versions := make([]*indexpb.PartVersion, len(parts))
 	for i, part := range parts {
 		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}
 	}
-	return row, versions, nil
+	return s.commitCompletion(ctx, address, upload.UploadId, row, headers, versions, completion)
 }
 
 func (s *Store) commitCompletion(

@@ -19,10 +19,10 @@ type plainBody struct{ io.Reader }
 
 func (plainBody) Finish() (checksum.Value, error) { return checksum.Value{}, nil }
 
-// A completion reads the parts and commits. For an old part it also reads control, whose leader can be in another site.
+// A completion reads the parts and commits. Its read of control, whose leader can be in another site, overlaps that of the parts.
 func TestCompletionTakesFewRoundTrips(t *testing.T) {
 	const siteRTT, body = 70 * time.Millisecond, "part"
-	for partAge, limit := range map[time.Duration]time.Duration{0: siteRTT * 3 / 2, 3 * time.Second: siteRTT * 7 / 2} {
+	for partAge, limit := range map[time.Duration]time.Duration{0: siteRTT * 7 / 2, 3 * time.Second: siteRTT * 7 / 2} {
 		t.Run(fmt.Sprint(partAge), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := testcluster.New(t, testcluster.Options{Seed: 1, SiteRTT: siteRTT, Log: io.Discard})

@@ -73,9 +73,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	}
 	stored.dataKey = dataKey
 	s.config.Hook.Reach(PointAfterData)
-	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-	epoch, err := writer.upload.PrepareCommit(stepContext)
-	cancel()
+	epoch, err := s.prepareCommit(ctx, writer.upload, writer.owner, stored.locators)
 	if err != nil {
 		return translateError(err)
 	}

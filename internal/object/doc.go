@@ -20,7 +20,7 @@
 //  5. It acknowledges the PUT.
 //
 // The commit of a slow upload, and the completion of a multipart upload, evaluate the rule again against the
-// failures and damage that control has recorded since. Until repair has restored it, they get SlowDown.
+// failures and damage that control has recorded since. They first write the records that are below it again.
 //
 // A stripe costs a message and a sync on each drive, so a busy gateway collects several uploads in each. Records
 // of 1 MiB and more fill those stripes, or go into separate ones that yield to photos.

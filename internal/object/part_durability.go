@@ -2,114 +2,153 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/durability"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-const (
-	extentRowsTimeout = time.Second
-	// The commit of a part has evaluated the durability rule. For minPartRecheckAge, control knows of no later damage, as for a PUT.
-	minPartRecheckAge = 2 * time.Second
-)
+// relocationBatchSize bounds the records that are copied before the index refers to them, so a repeated completion loses little work.
+const relocationBatchSize = 32
 
-// extentRows is one read of rows from control.
-type extentRows struct {
-	// clusterMap precedes the read, so a slot that is empty on the map's drive is missing in the rows.
-	clusterMap *cluster.Map
-	// byID has nil for an extent that does not exist, and for all after err.
-	byID map[uint64]*clusterpb.Extent
-	err  error
+// evidencePrefetch is a read of the rows of an upload's extents that overlaps the read of its parts.
+type evidencePrefetch struct {
+	peeked, done chan struct{}
+	extentIDs    []uint64             // Sorted. Valid after peeked.
+	evidence     *durability.Evidence // Valid after done.
 }
 
-func (s *Store) readExtentRows(ctx context.Context, parts []*indexpb.Part) *extentRows {
-	result := &extentRows{clusterMap: s.config.Source.Map(), byID: map[uint64]*clusterpb.Extent{}}
-	for _, part := range parts {
-		for _, locator := range part.Locators {
-			result.byID[locator.ExtentId] = nil
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
-	defer cancel()
-	var rows []*clusterpb.Extent
-	rows, result.err = s.config.Extents.GetExtents(ctx, slices.Collect(maps.Keys(result.byID)))
-	for _, row := range rows {
-		result.byID[row.Id] = row
-	}
-	return result
-}
-
-// selectPartsToRecheck omits the recent parts that satisfy the durability rule by the map alone.
-func (s *Store) selectPartsToRecheck(ctx context.Context, parts []*indexpb.Part) []*indexpb.Part {
-	ctx, cancel := context.WithTimeout(ctx, extentRowsTimeout)
-	defer cancel()
-	now, err := s.config.WaitForTime(ctx)
-	if err != nil {
-		return parts
-	}
-	clusterMap := s.config.Source.Map()
-	return slices.DeleteFunc(slices.Clone(parts), func(part *indexpb.Part) bool {
-		isWeakened := func(locator *clusterpb.Locator) bool { return checkRecordDurability(clusterMap, locator, nil) != nil }
-		return now.Sub(time.UnixMilli(part.ModifiedMs)).Abs() < minPartRecheckAge && !slices.ContainsFunc(part.Locators, isWeakened)
-	})
-}
-
-// checkPartDurability evaluates the durability rule again for parts, which can be days old at their completion.
-// Without an answer of control, only the map counts.
-func (s *Store) checkPartDurability(ctx context.Context, parts []*indexpb.Part) error {
-	if parts = s.selectPartsToRecheck(ctx, parts); len(parts) == 0 {
+// prefetchEvidence takes the extents from a replica in this site, which may lag. It returns nil if that would save no time.
+func (s *Store) prefetchEvidence(ctx context.Context, address Address, uploadID string) *evidencePrefetch {
+	id := parseUploadID(uploadID)
+	if id == nil || !s.config.Index.IsPeekUseful() {
 		return nil
 	}
-	rows := s.readExtentRows(ctx, parts)
+	prefetch := &evidencePrefetch{peeked: make(chan struct{}), done: make(chan struct{})}
+	go func() {
+		_, parts := s.config.Index.PeekUpload(ctx, address.toKey(), id, MaxPartCount)
+		prefetch.extentIDs = listExtentIDs(parts)
+		close(prefetch.peeked)
+		prefetch.evidence = s.config.Writer.ReadEvidence(ctx, prefetch.extentIDs)
+		close(prefetch.done)
+	}()
+	return prefetch
+}
+
+// waitForEvidence returns nil unless the prefetch, which may be nil, is reading the rows of all extentIDs.
+func (p *evidencePrefetch) waitForEvidence(extentIDs []uint64) *durability.Evidence {
+	if p == nil {
+		return nil
+	}
+	select {
+	case <-p.peeked:
+	default:
+		return nil
+	}
+	for _, extentID := range extentIDs {
+		if _, isIncluded := slices.BinarySearch(p.extentIDs, extentID); !isIncluded {
+			return nil
+		}
+	}
+	<-p.done
+	return p.evidence
+}
+
+func listExtentIDs(parts []*indexpb.Part) []uint64 {
+	extentIDs := map[uint64]struct{}{}
 	for _, part := range parts {
 		for _, locator := range part.Locators {
-			row := rows.byID[locator.ExtentId]
-			if row == nil && rows.err == nil { // The part may have been relocated since its read.
-				return fmt.Errorf("%w: extent %#x of part %d does not exist", extent.ErrUnavailable, locator.ExtentId, part.Number)
-			}
-			if err := checkRecordDurability(rows.clusterMap, locator, row); err != nil {
+			extentIDs[locator.ExtentId] = struct{}{}
+		}
+	}
+	return slices.Sorted(maps.Keys(extentIDs))
+}
+
+// ensurePartDurability evaluates the durability rule again for parts, which are the result of a linearizable read. It writes
+// the records below the rule again. That takes time, so it then returns index.ErrPartChanged, and the completion starts over.
+func (s *Store) ensurePartDurability(ctx context.Context, address Address, parts []*indexpb.Part, prefetch *evidencePrefetch) error {
+	extentIDs := listExtentIDs(parts)
+	evidence := prefetch.waitForEvidence(extentIDs)
+	if evidence == nil {
+		evidence = s.config.Writer.ReadEvidence(ctx, extentIDs)
+	}
+	candidates, err := listCandidates(parts, evidence)
+	if err != nil {
+		return err
+	}
+	weak := s.config.Writer.FindWeakStripes(ctx, candidates)
+	if len(weak) == 0 {
+		return nil
+	}
+	for _, part := range parts {
+		weakLocators := slices.DeleteFunc(slices.Clone(part.Locators), func(locator *clusterpb.Locator) bool {
+			_, isWeak := weak[durability.LocateStripe(locator)]
+			return !isWeak
+		})
+		for batch := range slices.Chunk(weakLocators, relocationBatchSize) {
+			if err := s.relocateRecords(ctx, address, part.VersionId, batch, weak); err != nil {
 				return fmt.Errorf("part %d: %w", part.Number, err)
 			}
 		}
 	}
-	return nil
+	return fmt.Errorf("%w: %d stripes were below the durability rule, and their records were written again", index.ErrPartChanged, len(weak))
 }
 
-// checkRecordDurability takes the row of the locator's extent, or nil if that is unknown.
-func checkRecordDurability(clusterMap *cluster.Map, locator *clusterpb.Locator, row *clusterpb.Extent) error {
-	if row.GetState() != clusterpb.Extent_OPEN && row.BlockCount < locator.StripeBlock+locator.UnitBlockCount {
-		return fmt.Errorf("%w: its bytes are lost, because extent %#x was sealed with %d blocks", ErrInvalidPart, row.Id, row.BlockCount)
-	}
-	geometry := erasure.Geometry(locator.Geometry)
-	intact, uncertain := classifySlots(clusterMap, clusterMap.Groups[cluster.ExtentGroupID(locator.ExtentId)], row)
-	// Without a known loss, the stripe is as durable as at its acknowledgment.
-	if hasLoss := !geometry.Slots().Subtract(intact.Union(uncertain)).IsEmpty(); hasLoss && !geometry.IsDurable(intact) {
-		return fmt.Errorf("%w: extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, locator.ExtentId, geometry, intact)
-	}
-	return nil
-}
-
-// classifySlots returns the slots of group that count for the acknowledged stripes of an extent, and the offline ones
-// that may hold them or may have been skipped. row is nil if it is unknown.
-func classifySlots(clusterMap *cluster.Map, group *clusterpb.Group, row *clusterpb.Extent) (intact, uncertain erasure.SlotSet) {
-	usable, online, lost := cluster.SelectSlots(group, clusterMap.IsDriveUsable), clusterMap.FindOnlineSlots(group), group.RebuildingSlots()
-	if row.GetBlockCount() == 0 { // An extent without a seal has missing slots only through damage.
-		usable = usable.Subtract(row.MissingSlots())
-		if row == nil || row.GroupGeneration != group.GetGeneration() { // It may precede the replacements.
-			usable = usable.Subtract(lost)
+// listCandidates returns the distinct stripes of parts.
+func listCandidates(parts []*indexpb.Part, evidence *durability.Evidence) (candidates []durability.Candidate, err error) {
+	isListed := map[durability.Stripe]bool{}
+	for _, part := range parts {
+		for _, locator := range part.Locators {
+			switch stripe, row := durability.LocateStripe(locator), evidence.Rows[locator.ExtentId]; {
+			case row == nil && evidence.Err == nil: // The part may have been relocated since its read.
+				return nil, fmt.Errorf("%w: extent %#x of part %d does not exist", extent.ErrUnavailable, locator.ExtentId, part.Number)
+			case stripe.IsBeyondSeal(row):
+				return nil, fmt.Errorf("part %d: %w: its bytes are lost, because extent %#x was sealed with %d blocks", part.Number, ErrInvalidPart, row.Id, row.BlockCount)
+			case !isListed[stripe]:
+				isListed[stripe] = true
+				candidates = append(candidates, durability.Candidate{Stripe: stripe, Evidence: evidence})
+			}
 		}
-		return usable.Intersect(online), usable.Subtract(online)
 	}
-	for _, report := range row.DamageReports {
-		lost = lost.With(int(report.Slot))
+	return candidates, nil
+}
+
+// relocateRecords copies the records at oldLocators, which are in weak, and makes the row of their part refer to the copies.
+func (s *Store) relocateRecords(ctx context.Context, address Address, versionID uint64, oldLocators []*clusterpb.Locator, weak writer.WeakStripes) error {
+	upload := s.config.Writer.NewUpload()
+	defer upload.Release()
+	owner, newLocators := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: versionID}, slices.Clone(oldLocators)
+	if err := s.rewriteWeakRecords(ctx, upload, owner, newLocators, weak); err != nil {
+		return err
 	}
-	// A seal during an outage lists the absent drives as missing, although they hold the earlier stripes.
-	return usable.Subtract(row.MissingSlots()), usable.Intersect(row.MissingSlots()).Subtract(online.Union(lost))
+	epoch, err := s.prepareCommit(ctx, upload, owner, newLocators)
+	if err != nil {
+		return err
+	}
+	var relocations []*indexpb.Relocation
+	var released index.Released
+	for position, locator := range oldLocators {
+		relocations = append(relocations, &indexpb.Relocation{OldLocators: []*clusterpb.Locator{locator}, NewLocator: newLocators[position]})
+		released = append(released, &clusterpb.ExtentBytes{ExtentId: locator.ExtentId, Bytes: uint64(locator.Length)})
+	}
+	return s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
+		switch err := s.config.Index.Relocate(ctx, address.toKey(), epoch, relocations...); {
+		case errors.Is(err, index.ErrConditionFailed): // The part was replaced or moved meanwhile.
+			return fmt.Errorf("%w: its records are no longer in extent %#x", index.ErrPartChanged, oldLocators[0].ExtentId)
+		case errors.Is(err, index.ErrOutcomeUnknown): // Either outcome leaves the upload as the client knows it.
+			return fmt.Errorf("%w: relocate %d records: %s", index.ErrUnavailable, len(relocations), err.Error())
+		case err != nil:
+			return err
+		}
+		s.reportGarbage(released)
+		return nil
+	})
 }

@@ -82,18 +82,11 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 func (s *Store) copyRecords(ctx context.Context, upload *writer.Upload, address Address, row *indexpb.Object) (epoch uint64, err error) {
 	owner := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: row.VersionId}
 	for position, locator := range row.Locators {
-		record, err := s.config.Reader.ReadRecord(ctx, format.RecordEntry{Owner: owner, Locator: locator})
-		if err != nil {
-			return 0, err
-		}
-		pending := upload.Append(record)
-		record.Data.Release()
-		row.Locators[position], err = pending.Wait(ctx)
-		if err != nil {
+		if row.Locators[position], err = s.copyRecord(ctx, upload, owner, locator); err != nil {
 			return 0, err
 		}
 	}
-	return upload.PrepareCommit(ctx)
+	return s.prepareCommit(ctx, upload, owner, row.Locators)
 }
 
 // VersionPosition relates a version that may have been deleted to the present versions of its key.

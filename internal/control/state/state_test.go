@@ -374,7 +374,8 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 	_, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite()
 	switch filter {
 	case cluster.AbandonedExtents:
-		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || row.GroupGeneration < m.Groups[cluster.ExtentGroupID(row.Id)].Generation)
+		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || !row.UntrustedSlots().IsEmpty() ||
+			row.GroupGeneration < m.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
 		return (isSealed || row.State == clusterpb.Extent_QUARANTINED) && !row.MissingSlots().IsEmpty()
 	case cluster.UnscrubbedExtents:

@@ -55,6 +55,8 @@ type openExtent struct {
 	isSealing          bool                 // Its seal may have trimmed the files to acknowledgedBlocks.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
+	lastRead *evidenceRead // Of its row. May be nil.
+
 	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
 	retainedSlots erasure.SlotSet
 }

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 )
@@ -26,9 +24,11 @@ type Upload struct {
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
 	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
 	hasStripe    bool      // One of its records was sent to the drives.
-	isCommitting bool      // PrepareCommit was called, so epoch is final.
+	isCommitting bool      // PrepareCommit has succeeded, so epoch is final.
 	isReleased   bool
 	pendingCount int // Records that are queued or in flight.
+	// excludedStripes has those of stripes to which the commit will not refer.
+	excludedStripes WeakStripes
 }
 
 // PendingRecord is a record that was appended to an Upload.
@@ -187,105 +187,4 @@ func (u *Upload) Release() {
 			stream.failReleasedLocked()
 		}
 	}
-}
-
-const (
-	// minRecheckAge spares prompt uploads a call to control, which cannot know of damage yet.
-	minRecheckAge  = 2 * time.Second
-	recheckTimeout = time.Second
-)
-
-// PrepareCommit evaluates the durability rule against the current map for every acknowledged record,
-// and returns the minimum epoch of their extents, or the current epoch if there is no record. It calls
-// control only if drives that held a record have failed or were replaced, or if a record has waited in a sealed extent.
-func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
-	clusterMap := u.writer.config.Source.Map()
-	var weakened map[*openExtent]erasure.SlotSet      // The slots that still hold all the weakened stripes.
-	var agedStripes map[*openExtent][]erasure.SlotSet // The slots that hold each stripe.
-
-	u.writer.mutex.Lock()
-	u.isCommitting = true
-	epoch = clusterMap.Header.Epoch
-	if len(u.stripes) > 0 {
-		epoch = u.epoch
-	}
-	for _, stripe := range u.stripes {
-		extent := stripe.extent
-		if intact := stripe.synced.Intersect(extent.findRetainedSlotsLocked(clusterMap)); !extent.geometry.IsDurable(intact) {
-			if weakened == nil {
-				weakened = map[*openExtent]erasure.SlotSet{}
-			}
-			if previous, ok := weakened[extent]; ok {
-				intact = intact.Intersect(previous)
-			}
-			weakened[extent] = intact
-		} else if extent.isRetired && time.Since(stripe.acknowledgmentTime) >= minRecheckAge {
-			if agedStripes == nil {
-				agedStripes = map[*openExtent][]erasure.SlotSet{}
-			}
-			agedStripes[extent] = append(agedStripes[extent], intact)
-		}
-	}
-	u.writer.mutex.Unlock()
-
-	for extent, intact := range weakened {
-		if err := u.checkRepaired(ctx, clusterMap, extent, intact); err != nil {
-			return 0, err
-		}
-	}
-	return epoch, u.checkReportedDamage(ctx, agedStripes)
-}
-
-// checkReportedDamage fails if the slots that control has marked as missing since the seal leave a stripe below the
-// durability rule. Without an answer of control, the acknowledgments of the drives stand.
-func (u *Upload) checkReportedDamage(ctx context.Context, stripes map[*openExtent][]erasure.SlotSet) error {
-	if len(stripes) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
-	defer cancel()
-	for target, slotSets := range stripes {
-		row, err := u.writer.config.Table.GetExtent(ctx, target.row.Id)
-		if err != nil {
-			continue
-		}
-		damaged := target.findDamagedSlots(row)
-		for _, slots := range slotSets {
-			if intact := slots.Subtract(damaged); !target.geometry.IsDurable(intact) {
-				return fmt.Errorf("%w: after damage, extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, row.Id, target.geometry, intact)
-			}
-		}
-	}
-	return nil
-}
-
-// findDamagedSlots returns the slots that row shows to have lost synced units. A slot that another stripe has skipped
-// is missing anyway, so only a report shows its damage.
-func (e *openExtent) findDamagedSlots(row *clusterpb.Extent) erasure.SlotSet {
-	e.writer.mutex.Lock()
-	defer e.writer.mutex.Unlock()
-	return row.MissingSlots().Subtract(e.missing).Union(cluster.FindSlotsReportedAfter(row, 0))
-}
-
-// checkRepaired succeeds if repair has restored the durability rule, as it may during a long upload.
-// The row is read after clusterMap, so a slot that is empty on the map's drive is missing in the row.
-func (u *Upload) checkRepaired(ctx context.Context, clusterMap *cluster.Map, target *openExtent, intact erasure.SlotSet) error {
-	ctx, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
-	defer cancel()
-	row, err := u.writer.config.Table.GetExtent(ctx, target.row.Id)
-	if err != nil {
-		return fmt.Errorf("%w: extent %#x remains in slots %v, and its row is unknown: %w", extent.ErrUnavailable, target.row.Id, intact, err)
-	}
-	intact = intact.Subtract(target.findDamagedSlots(row))
-	if row.State == clusterpb.Extent_SEALED {
-		for slot, driveID := range clusterMap.Groups[target.groupID()].GetDriveIds() {
-			if !row.MissingSlots().Contains(slot) && clusterMap.IsDriveUsable(driveID) {
-				intact = intact.With(slot)
-			}
-		}
-	}
-	if !target.geometry.IsDurable(intact) {
-		return fmt.Errorf("%w: extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, row.Id, target.geometry, intact)
-	}
-	return nil
 }

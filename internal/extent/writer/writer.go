@@ -63,6 +63,10 @@ type Writer struct {
 	extents      map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseHolders map[*Upload]struct{}     // The uploads that have an acknowledged stripe.
 	encoders     map[erasure.Geometry]*erasure.Encoder
+	// isControlSilent means that the last read of rows has failed.
+	isControlSilent bool
+	// readBudgetTime is when a whole burst of such reads is available again.
+	readBudgetTime time.Time
 }
 
 // New starts a Writer. It does not wait for control.

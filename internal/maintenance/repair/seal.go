@@ -21,8 +21,7 @@ const (
 	maxSealRetryDelay  = time.Minute
 )
 
-// runSeals seals the open extents whose writer is dead or whose group generation is old. An extent that
-// cannot be sealed yet delays no other.
+// runSeals seals the open extents that are cluster.AbandonedExtents. An extent that cannot be sealed yet delays no other.
 func (s *Service) runSeals(ctx context.Context) {
 	var running sync.Map
 	limit := semaphore.NewWeighted(maxConcurrentSeals)
