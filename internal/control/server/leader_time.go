@@ -327,14 +327,16 @@ func chooseClusterTime(siteClocks [][]int64, currentNs int64) int64 {
 		return findMedian(votes)
 	}
 	// Two sites have started without the third. The median of their nodes needs a witness in each.
+	// The earlier site then decides, because limitStepBack corrects that from the time that nodes have kept, and nothing corrects a later one.
 	medianNs := findMedian(slices.Concat(siteClocks...))
-	isWitness := func(clockNs int64) bool { return control.AreClocksClose(clockNs, medianNs) }
-	for _, clocks := range siteClocks {
-		if !slices.ContainsFunc(clocks, isWitness) {
+	for site, clocks := range siteClocks {
+		witnesses := slices.DeleteFunc(slices.Clone(clocks), func(clockNs int64) bool { return !control.AreClocksClose(clockNs, medianNs) })
+		if len(witnesses) == 0 {
 			return 0
 		}
+		votes[site] = findMedian(witnesses)
 	}
-	return medianNs
+	return slices.Min(votes)
 }
 
 // findMedian sorts values and returns the middle one, or the lower of the two middle ones.

@@ -247,3 +247,19 @@ func TestRestartedLeaderWaitsForASecondNodeOfASiteThatWasDown(t *testing.T) {
 		m.runFor(t, 5*time.Second, 0, buildHeartbeat)
 	})
 }
+
+func TestLargerOfTwoSitesDoesNotMoveTheTimeThatTheirNodesHaveKept(t *testing.T) {
+	for _, clockOffset := range []time.Duration{50 * time.Second, -50 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-190*time.Second))
+			m.clusterMap.Nodes = map[uint32]*clusterpb.Node{1: {Site: 0}, 2: {Site: 0}, 3: {Site: 1}}
+			m.runFor(t, 10*time.Second, 0, func(nodeID uint32, now time.Time) *controlpb.HeartbeatRequest {
+				heartbeat := &controlpb.HeartbeatRequest{WallTimeNs: now.UnixNano(), ClusterTimeNs: now.UnixNano()}
+				if nodeID != 3 {
+					heartbeat.WallTimeNs += int64(clockOffset)
+				}
+				return heartbeat
+			})
+		})
+	}
+}
