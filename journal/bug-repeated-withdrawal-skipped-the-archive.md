@@ -11,8 +11,9 @@ A recovery could also bring back lifecycle rules whose removal had been acknowle
 The command waited for the log only if the stored value was true, and the first attempt had already changed that. Of a bucket's configuration, only the access settings waited.
 
 ## Fix
-The wait depends on the request, and never on the stored state. Every change of a bucket's access settings, versioning, lock, or rules for lifecycle, replication, notifications and inventories ends in `finishConfiguration`, which waits.
+The wait depends on the request, and never on the stored state. Every change of a bucket's access settings, or of its rules for lifecycle, replication, notifications and inventories ends in `finishConfiguration`, which waits.
 Waiting only for a change that removes something was rejected, because a repeated request cannot tell.
+The first version also waited for versioning and Object Lock. `TestRecoveredControlAdoptsTheObjectLockOfTheRanges` then failed: a full cluster could no longer protect a bucket, and a recovery adopts both from the ranges anyway.
 
 ## Test
 `TestRepeatedWithdrawalFailsWhileARecoveryWouldUndoIt`, `TestRecoveryKeepsTheRemovalOfLifecycleRulesFromJustBeforeTheLoss`.

@@ -45,7 +45,7 @@ func (r *request) putBucketLifecycle() error {
 	}
 	minimumSize := r.getHeader(transitionSizeHeader)
 	r.setHeader(transitionSizeHeader, cmp.Or(minimumSize, defaultTransitionSize))
-	return r.configureBucket(http.StatusOK, slog.Any("lifecycle_rules", rules), func(bucket *clusterpb.Bucket) {
+	return r.configureLifecycle(http.StatusOK, slog.Any("lifecycle_rules", rules), func(bucket *clusterpb.Bucket) {
 		bucket.LifecycleRules = rules
 		bucket.TransitionMinimumSize = minimumSize
 		for _, rule := range rules {
@@ -57,7 +57,18 @@ func (r *request) putBucketLifecycle() error {
 }
 
 func (r *request) deleteBucketLifecycle() error {
-	return r.configureBucket(http.StatusNoContent, slog.String("lifecycle_rules", "[]"), func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = nil })
+	return r.configureLifecycle(http.StatusNoContent, slog.String("lifecycle_rules", "[]"), func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = nil })
+}
+
+// configureLifecycle waits for the recovery extents. configureBucket does not, because a recovery adopts the protection that the ranges enforce.
+func (r *request) configureLifecycle(status int, description slog.Attr, modify func(*clusterpb.Bucket)) error {
+	if err := r.confirmBucket(); err != nil {
+		return err
+	}
+	if err := r.finishConfiguration(description, r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify)); err != nil {
+		return err
+	}
+	return r.writeEmpty(status)
 }
 
 func (r *request) getBucketLifecycle() error {

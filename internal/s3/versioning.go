@@ -35,7 +35,7 @@ func (r *request) configureBucket(status int, description slog.Attr, modify func
 	}
 	err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify)
 	if !errors.Is(err, cluster.ErrObjectLockConflict) {
-		err = r.finishConfiguration(description, err)
+		r.logConfiguration(description, err)
 	}
 	if err != nil {
 		return err
