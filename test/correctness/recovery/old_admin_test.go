@@ -34,7 +34,7 @@ func TestAdminCommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 		defer cancel()
 		requireRefusal := func(_ any, err error) {
 			t.Helper()
-			if !strings.Contains(fmt.Sprint(err), "the cluster is at version 6, and the binary supports 3 to 5") {
+			if !strings.Contains(fmt.Sprint(err), fmt.Sprintf("the cluster is at version %d, and the binary supports 3 to 5", release.SupportedVersions().Newest)) {
 				t.Fatalf("the error is %v, expected one that names both versions", err)
 			}
 		}
