@@ -66,7 +66,20 @@ func (r *request) parseRetention(modeText, dateText string, errMalformed *apiErr
 	if !until.After(now) {
 		return nil, errInvalidArgument.withMessage("The retain-until date is %s, expected a time after %s.", until.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	return indexpb.NewRetention(mode, until, now, r.source.Map().Header.ClockHistory, r.readMaxMeasuredMs()), nil
+	lock := indexpb.NewRetention(mode, until, now, r.source.Map().Header.ClockHistory, r.readMaxMeasuredMs())
+	lock.RetainUntil.MeasuredMs += r.measureClockLead(now).Milliseconds()
+	return lock, nil
+}
+
+// measureClockLead returns how far the cluster time now may be ahead of the clock by which the client has chosen a date.
+// The period of a retention would otherwise be too short by that much. The request's signature is the only independent clock.
+func (r *request) measureClockLead(now time.Time) time.Duration {
+	arrivalTime, latestSigningTime := now.Add(-time.Since(r.startTime)), r.authorization.GetSigningTime().Add(time.Second)
+	lead := max(arrivalTime.Sub(latestSigningTime), 0)
+	if r.getHeader("Authorization") == "" { // A URL or a form can have been signed days ago.
+		return min(lead, maxDateOffset)
+	}
+	return lead
 }
 
 // parseLockHeaders returns the lock that header requests for a new version, or nil.

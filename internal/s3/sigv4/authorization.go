@@ -62,6 +62,12 @@ type Authorization struct {
 	key *signingKey
 }
 
+// GetSigningTime returns the time of the signer's clock, in whole seconds. It is zero for the zero Authorization.
+func (a *Authorization) GetSigningTime() time.Time {
+	signingTime, _ := time.Parse(TimeFormat, a.timestamp) // Every parser has validated it.
+	return signingTime
+}
+
 // Parse reads the signature from the Authorization header or from query, and
 // checks its time against now. Any region is accepted in the credential scope.
 func Parse(request *http.Request, query Query, now time.Time) (Authorization, error) {

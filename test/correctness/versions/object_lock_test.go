@@ -197,6 +197,22 @@ func TestShortStepOfTheClusterTimeEndsNoRetention(t *testing.T) {
 	})
 }
 
+func TestRetentionThatIsSetWhileTheClusterTimeIsAheadLastsUntilItsDate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := fixture.NewWithRestarts(t)
+		enableObjectLock(f, 1)
+		restartNodes(15 * time.Second)
+		time.Sleep(5 * time.Second)
+		until := time.Now().Add(20 * time.Second)
+		versionPath := putRetainedVersion(f, until)
+		time.Sleep(time.Until(until) - 5*time.Second)
+		requireDeletionResult(f, f.Node(0).Store, versionPath, object.ErrRetentionUndecided)
+		time.Sleep(time.Until(until))
+		requireDeletionResult(f, f.Node(0).Store, versionPath, nil)
+	})
+}
+
 func TestRepeatedRestartsWithSmallStepsEndNoRetention(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -239,7 +255,7 @@ func TestSmallStepsAndFailoversNeitherEndNorExtendARetention(t *testing.T) {
 	})
 }
 
-// The step precedes the retention, so the boot clocks alone would end it early by that step.
+// The step precedes the retention. Like every outage, the restart that corrects the time extends it.
 func TestRetentionThatBeginsAfterAStepKeepsItsDateOnceTheTimeIsCorrected(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -250,9 +266,11 @@ func TestRetentionThatBeginsAfterAStepKeepsItsDateOnceTheTimeIsCorrected(t *test
 		f.RequireClusterTime(step, 3*time.Second)
 		until := time.Now().Add(step + 10*time.Second)
 		versionPath := putRetainedVersion(f, until)
+		restartTime := time.Now()
 		restartNodes(0)
+		restartDuration := time.Since(restartTime)
 		f.ResetTime()
-		requireRetentionEnd(f, versionPath, until, time.Second)
+		requireRetentionEnd(f, versionPath, until, restartDuration+3*time.Second)
 	})
 }
 
