@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
@@ -66,7 +67,7 @@ func TestBucketWithoutObjectLockStoresNoLock(t *testing.T) {
 		locked.Lock = makeRetention(1000)
 		_, err := f.client.Put(f.ctx, makeKey("m"), epoch, locked.CloneVT(), index.Conditions{})
 		f.expectError(err, index.ErrObjectLockDisabled)
-		f.expectSuccess(f.client.RestoreVersion(f.ctx, makeKey("m"), epoch, locked, false))
+		f.expectSuccess(f.client.RestoreVersion(f.ctx, makeKey("m"), epoch, locked, false, time.Now()))
 		f.expectError(f.client.SetLegalHold(f.ctx, makeKey("m"), epoch, nil, true), index.ErrObjectLockDisabled)
 		if actual := f.listKeyVersions("m")[0].Object.Lock; actual != nil {
 			t.Errorf("the restored version has the lock %v, expected none", actual)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // ConfigureBucket returns once every range of the bucket has its versioning state and configuration
@@ -47,11 +49,15 @@ func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selec
 // RestoreVersion inserts a permanently deleted version with its ID, number and time. It fails with
 // ErrStaleConfiguration in an unversioned bucket, and with ErrConditionFailed if the key has that ID or number, or if
 // version would supersede a current object and is a delete marker or overwrites is false.
-func (c *Client) RestoreVersion(ctx context.Context, key Key, epoch uint64, version *indexpb.Object, overwrites bool) error {
+// Unless version has a retention that applies at the cluster time now, it gets the bucket's default from then on.
+func (c *Client) RestoreVersion(ctx context.Context, key Key, epoch uint64, version *indexpb.Object, overwrites bool, now time.Time) error {
 	version.HasProvisionalTime = false
-	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
-		Kind: indexpb.Mutation_RESTORE_VERSION, Row: indexpb.EncodeRow(version), Arguments: &indexpb.Arguments{IfAbsent: !overwrites},
-	})
+	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RESTORE_VERSION, Row: indexpb.EncodeRow(version), Arguments: &indexpb.Arguments{IfAbsent: !overwrites}}
+	if c.config.Source.Map().Supports(release.RestoredRetention) {
+		mutation.Arguments.RestorationMs = now.UnixMilli()
+		c.addLockArguments(mutation, &indexpb.Object{ModifiedMs: now.UnixMilli()})
+	}
+	_, err := c.mutate(ctx, key, epoch, mutation)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/fault"
@@ -172,7 +173,7 @@ func TestRestoredVersionTakesItsPosition(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		restoreVersion := func(versionID, number uint64, isDeleteMarker, overwrites bool) error {
 			version := &indexpb.Object{VersionId: versionID, HasVersionId: true, VersionNumber: number, IsDeleteMarker: isDeleteMarker}
-			return f.client.RestoreVersion(f.ctx, makeKey("m"), epoch, version, overwrites)
+			return f.client.RestoreVersion(f.ctx, makeKey("m"), epoch, version, overwrites, time.Now())
 		}
 		f.configureBucket(1, clusterpb.Versioning_VERSIONING_OFF)
 		f.expectError(restoreVersion(2, 20, false, false), index.ErrStaleConfiguration)

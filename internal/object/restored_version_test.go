@@ -48,7 +48,7 @@ func (h *keyHistory) applyRandomStep() error {
 		h.versions, h.deleted = slices.Delete(h.versions, position, position+1), append(h.deleted, row)
 	case choice < 8 && len(h.deleted) > 0:
 		row, h.deleted = h.deleted[len(h.deleted)-1], h.deleted[:len(h.deleted)-1]
-		if err = h.node.Index.RestoreVersion(ctx, h.key, epoch, row, true); errors.Is(err, index.ErrConditionFailed) {
+		if err = h.node.Index.RestoreVersion(ctx, h.key, epoch, row, true, time.Now()); errors.Is(err, index.ErrConditionFailed) {
 			return nil
 		}
 		h.versions = append(h.versions, row)

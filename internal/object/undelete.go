@@ -156,8 +156,12 @@ func (s *Store) RestoreVersion(ctx context.Context, address Address, row *indexp
 	if err != nil {
 		return err
 	}
+	now, err := s.config.WaitForTime(ctx)
+	if err != nil {
+		return err
+	}
 	return s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
-		err := s.config.Index.RestoreVersion(ctx, address.toKey(), epoch, row, overwrites)
+		err := s.config.Index.RestoreVersion(ctx, address.toKey(), epoch, row, overwrites, now)
 		if errors.Is(err, index.ErrConditionFailed) {
 			return fmt.Errorf("%w: another version of the key has the position of version %s", ErrConflict, row.FormatVersionID())
 		}

@@ -112,6 +112,9 @@ const RangeJobs = Release050
 // ObjectLock adds the locks of versions, the lock configuration of buckets, and the method control.ReadTime.
 const ObjectLock = Release050
 
+// RestoredRetention adds the time from which a restored version gets the default retention of its bucket.
+const RestoredRetention = Release060
+
 // RewriteLeases adds the method control.LeaseRewrite. Without it, a node rewrites the groups that it maintains.
 const RewriteLeases = Release050
 

@@ -681,6 +681,7 @@ type Arguments struct {
 	Lock               *ObjectLock   `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                  // For a new version, SET_RETENTION and SET_LEGAL_HOLD.
 	ReachedTime        *ClockReading `protobuf:"bytes,62,opt,name=reached_time,json=reachedTime,proto3" json:"reached_time,omitempty"` // Retentions up to this instant have ended. Without it, none has.
 	BypassesGovernance bool          `protobuf:"varint,63,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	RestorationMs      int64         `protobuf:"varint,69,opt,name=restoration_ms,json=restorationMs,proto3" json:"restoration_ms,omitempty"` // The cluster time of a RESTORE_VERSION, for a default retention. It needs release.RestoredRetention.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -895,6 +896,13 @@ func (x *Arguments) GetBypassesGovernance() bool {
 		return x.BypassesGovernance
 	}
 	return false
+}
+
+func (x *Arguments) GetRestorationMs() int64 {
+	if x != nil {
+		return x.RestorationMs
+	}
+	return 0
 }
 
 // VersionSelector is an S3 version ID.
@@ -3103,7 +3111,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vTRIM_OUTBOX\x10\x96\x01\x12\x0f\n" +
 	"\vRECORD_PASS\x10x\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xd3\n" +
+	"\x04MOVE\x10'\"\xfa\n" +
 	"\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
@@ -3139,7 +3147,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"outboxTrim\x12.\n" +
 	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12?\n" +
 	"\freached_time\x18> \x01(\v2\x1c.tristore.index.ClockReadingR\vreachedTime\x12/\n" +
-	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernanceB\x15\n" +
+	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernance\x12%\n" +
+	"\x0erestoration_ms\x18E \x01(\x03R\rrestorationMsB\x15\n" +
 	"\x13_expects_version_id\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +

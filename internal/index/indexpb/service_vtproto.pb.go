@@ -87,6 +87,7 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.Lock = m.Lock.CloneVT()
 	r.ReachedTime = m.ReachedTime.CloneVT()
 	r.BypassesGovernance = m.BypassesGovernance
+	r.RestorationMs = m.RestorationMs
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1121,6 +1122,9 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		return false
 	}
 	if this.BypassesGovernance != that.BypassesGovernance {
+		return false
+	}
+	if this.RestorationMs != that.RestorationMs {
 		return false
 	}
 	if this.UploadRowLimit != that.UploadRowLimit {
@@ -2528,6 +2532,13 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.RestorationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestorationMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.BypassesGovernance {
 		i--
@@ -5061,6 +5072,9 @@ func (m *Arguments) SizeVT() (n int) {
 	if m.BypassesGovernance {
 		n += 3
 	}
+	if m.RestorationMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestorationMs))
+	}
 	if m.UploadRowLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadRowLimit))
 	}
@@ -7034,6 +7048,25 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BypassesGovernance = bool(v != 0)
+		case 69:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestorationMs", wireType)
+			}
+			m.RestorationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestorationMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadRowLimit", wireType)

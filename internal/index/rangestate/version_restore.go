@@ -30,9 +30,7 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	if !c.isBucketVersioned() {
 		return indexpb.Status_STALE_CONFIGURATION, nil
 	}
-	if c.getConfiguration().ObjectLock == nil {
-		version.Lock = nil // Only a version of a deleted bucket has one.
-	}
+	version.Lock = c.buildRestoredLock(version.Lock)
 	if existing, _, err := loadVersion(c.batch, key, version.Selector()); existing != nil || err != nil {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
@@ -63,4 +61,25 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 		return 0, err
 	}
 	return indexpb.Status_OK, c.recordVersionChange(getCreationKind(version.IsDeleteMarker), version, true)
+}
+
+// buildRestoredLock returns the lock of a version that had lock at its deletion. Like every version that enters the bucket
+// without a retention, one whose retention has ended gets the default.
+func (c *change) buildRestoredLock(lock *indexpb.ObjectLock) *indexpb.ObjectLock {
+	if c.getConfiguration().ObjectLock == nil {
+		return nil // Only a version of another bucket has one.
+	}
+	restorationMs := c.mutation.Arguments.GetRestorationMs()
+	if restorationMs == 0 {
+		return lock
+	}
+	c.timeMs = max(c.timeMs, restorationMs) // It is zero if the leader does not know the cluster time.
+	defaultLock := c.buildNewLock()
+	if defaultLock == nil || lock.GetRetainUntil().GetTimeMs() > c.timeMs {
+		return lock
+	}
+	if lock != nil {
+		defaultLock.LegalHold = lock.LegalHold
+	}
+	return defaultLock
 }
