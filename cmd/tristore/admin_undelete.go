@@ -26,11 +26,11 @@ func newUndeleteCommand(flags *adminFlags) *cobra.Command {
 		Use: "undelete BUCKET", Short: "Copy back the objects that were deleted since a time", Args: cobra.ExactArgs(1),
 		Long: `Copy back the objects that were deleted since a time.
 
-A deleted key gets the object that it had at --time, with its ETag and metadata, and a new
-modification time. If it was overwritten between --time and its deletion, the command names it and
-exits with 2; --latest restores the last object instead. A key that was created after --time gets
-its last object. A permanently deleted version returns to its position, with its version ID and
-time; first correct any lifecycle rule that would expire it again.
+A deleted key gets the object that it had at --time, with its ETag, metadata and tags, and a
+new modification time. If they were replaced between --time and its deletion, the command names it
+and exits with 2; --latest restores the last object instead. A key that was created after --time
+gets its last object. A permanently deleted version returns to its position, with its version ID
+and time; first correct any lifecycle rule that would expire it again.
 
 The time is within quarantine_period. If the bucket was deleted too, create it again first.
 If another bucket has taken its name, restore it into a new bucket of its owner with --to.
@@ -116,6 +116,9 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client undeleter
 			} else if !outcome.OmittedWriteAt.IsZero() {
 				overwrittenCount++
 				line += fmt.Sprintf("; this is the object of --time, not the one that replaced it at %s", outcome.OmittedWriteAt.Format(time.RFC3339))
+			} else if outcome.OmitsLaterTags {
+				overwrittenCount++
+				line += "; it has the tags of --time, not those that replaced them"
 			}
 		}
 		if flags.printJSON {

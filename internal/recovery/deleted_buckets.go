@@ -46,7 +46,7 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 		return err
 	}
 	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetBucketSpan()} }
-	return u.withHistory(ctx, backup.ControlSchema, found, &backuppb.KeySpan{}, listRowSpans, func(h *history) error {
+	return u.withHistory(ctx, backup.ControlSchema, found, []*backuppb.KeySpan{{}}, listRowSpans, func(h *history) error {
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}

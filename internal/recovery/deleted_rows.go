@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,47 +17,20 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// prefixDeletedRow starts the scratch keys that sort deleted rows by key and then newest first. No row key starts with it.
+// prefixDeletedRow starts the scratch keys that sort deleted rows by key, by bucket and then newest first. No row key starts with it.
+// The value is the time of the deletion, its deletionFlags, the deleted row, and the key's original if that is another value.
 const prefixDeletedRow = 0xff
 
-// deletedRow is an object or a version whose row was deleted. It may still exist in another row.
-type deletedRow struct {
-	key       string
-	object    *indexpb.Object
-	deletedMs int64
-	// wasCurrent reports that it was deleted from the key's object row.
-	wasCurrent bool
-	// original is the object that was current at the first deletion time to undo, if that is another one.
-	original *indexpb.Object
-	// isRecent reports that object was written at or after that time.
-	isRecent bool
-	// omittedWriteAt is UndeletedObject.OmittedWriteAt.
-	omittedWriteAt time.Time
-}
+// deletionFlags describe the deletions of an object row, up to the one that has them.
+type deletionFlags byte
 
-// selectOriginal replaces the object of r by its original, which is not nil.
-func (r deletedRow) selectOriginal() deletedRow {
-	r.omittedWriteAt = time.UnixMilli(r.object.ModifiedMs).UTC()
-	r.object = r.original
-	r.original = nil
-	r.isRecent = false
-	return r
-}
-
-func (r deletedRow) describeObject() UndeletedObject {
-	outcome := UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC(), OmittedWriteAt: r.omittedWriteAt}
-	if r.isRecent {
-		outcome.WrittenAt = time.UnixMilli(r.object.ModifiedMs).UTC()
-	}
-	return outcome
-}
-
-func (r deletedRow) describeVersion() UndeletedObject {
-	outcome := r.describeObject()
-	outcome.VersionID = r.object.FormatVersionID()
-	outcome.IsDeleteMarker = r.object.IsDeleteMarker
-	return outcome
-}
+const (
+	// flagIsOriginal marks a deleted value that is the key's original.
+	flagIsOriginal deletionFlags = 1 << iota
+	// flagNeedsEarlierLog and flagWasDeleted are the fields of deletedKey.
+	flagNeedsEarlierLog
+	flagWasDeleted
+)
 
 // getCurrentSinceMs returns when object entered the object row. A restored or promoted version keeps its modification time.
 func getCurrentSinceMs(object *indexpb.Object) int64 {
@@ -68,9 +41,9 @@ func listVersionSpans(keys *backuppb.KeySpan) []replication.Span {
 	return rangestate.ListVersionSpans(indexkey.Span{Start: keys.Start, End: keys.End})
 }
 
-// visitDeletedRows calls visit once for each key that has lost rows at or after since, with those rows, newest first.
+// visitDeletedKeys calls visit once for each key that has lost rows at or after since, in any bucket of the history.
 // The history must select listVersionSpans, and have since as its deletedSinceMs.
-func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit func([]deletedRow) error) error {
+func (h *history) visitDeletedKeys(ctx context.Context, since time.Time, visit func(deletedKey) error) error {
 	if err := h.readRewrittenRows(ctx); err != nil {
 		return err
 	}
@@ -82,48 +55,63 @@ func (h *history) visitDeletedRows(ctx context.Context, since time.Time, visit f
 		return err
 	}
 	defer iterator.Close()
-	var rows []deletedRow
+	var key deletedKey
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		row, err := decodeDeletedRow(iterator.Value())
-		if row.original != nil && row.original.ModifiedMs <= row.object.ModifiedMs && getCurrentSinceMs(row.object) < since.UnixMilli() {
-			row.original = nil // It was overwritten before since, in a gap of the log.
-		}
-		// A version also follows the original in the object row when a deletion makes it current again.
-		supersedesOriginal := row.original != nil && row.object.VersionNumber >= row.original.VersionNumber
-		row.isRecent = supersedesOriginal || row.object.ModifiedMs >= since.UnixMilli()
-		if err == nil && len(rows) > 0 && rows[0].key != row.key {
-			err = visit(rows)
-			rows = nil
+		row, original, flags, err := decodeDeletedRow(iterator.Value())
+		if err == nil && len(key.rows) > 0 && key.rows[0].key != row.key {
+			err = visit(key)
+			key = deletedKey{}
 		}
 		if err != nil {
 			return err
 		}
-		rows = appendDeletedRow(rows, row)
+		if original != nil {
+			key.original, key.originalBucketID = original, row.bucketID
+		}
+		key.needsEarlierLog = key.needsEarlierLog || flags&flagNeedsEarlierLog != 0
+		key.wasDeleted = key.wasDeleted || flags&flagWasDeleted != 0
+		// A version also follows the original in the object row when a deletion makes it current again.
+		supersedesOriginal := original != nil && !isSameWrite(row.object, original) && row.object.VersionNumber >= original.VersionNumber
+		row.isRecent = supersedesOriginal || row.object.ModifiedMs >= since.UnixMilli()
+		key.addRow(row)
 	}
-	if err := iterator.Error(); err != nil || len(rows) == 0 {
+	if err := iterator.Error(); err != nil || len(key.rows) == 0 {
 		return err
 	}
-	return visit(rows)
+	return visit(key)
 }
 
 // sortDeletedRows stores the last deletion of each version from the object row, and from the history, in the scratch database.
 func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
+	tracker := originalTracker{sinceMs: since.UnixMilli()}
 	h.visitDeletion = func(state *rowState, timeMs int64) error {
 		if timeMs < since.UnixMilli() {
 			return nil
 		}
-		change := replication.Change{Kind: replication.ChangeSet, Key: state.key, Value: state.value}
-		encoded := backup.AppendChange(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), change)
-		if len(state.originalValue) > 0 {
-			change.Value = state.originalValue
-			encoded = backup.AppendChange(encoded, change)
-		}
-		row, err := decodeDeletedRow(encoded)
-		if err != nil {
+		object := &indexpb.Object{}
+		if err := indexpb.DecodeRow(state.value, object); err != nil {
 			return err
 		}
-		sortKey := append(appendEscapedKey([]byte{prefixDeletedRow}, []byte(row.key)), 0, 1)
-		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^row.object.VersionNumber), state.key[0])
+		var flags deletionFlags
+		var originalValue []byte
+		indexKey, isObjectRow := rangestate.ParseVersionRowKey(state.key)
+		if isObjectRow {
+			if err := tracker.addDeletion(state, object); err != nil {
+				return err
+			}
+			if flags, originalValue = tracker.flags, tracker.originalValue; bytes.Equal(originalValue, state.value) {
+				flags, originalValue = flags|flagIsOriginal, nil
+			}
+		}
+		encoded := append(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), byte(flags))
+		for _, value := range [][]byte{state.value, originalValue} {
+			if len(value) > 0 {
+				encoded = backup.AppendChange(encoded, replication.Change{Kind: replication.ChangeSet, Key: state.key, Value: value})
+			}
+		}
+		sortKey := append(appendEscapedKey([]byte{prefixDeletedRow}, indexkey.Name(indexKey)), 0, 1)
+		sortKey = binary.BigEndian.AppendUint64(sortKey, indexkey.BucketID(indexKey))
+		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^object.VersionNumber), state.key[0])
 		writes := h.scratch.Database().NewBatch()
 		defer writes.Close()
 		return errors.Join(writes.Set(sortKey, encoded, nil), h.scratch.Commit(writes, pebble.NoSync))
@@ -136,42 +124,72 @@ func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
 	return nil
 }
 
-// decodeDeletedRow takes the time of a deletion, the deleted row, and its original value if it has one.
-func decodeDeletedRow(encoded []byte) (deletedRow, error) {
-	row := deletedRow{object: &indexpb.Object{}, deletedMs: int64(binary.BigEndian.Uint64(encoded))}
-	original := &indexpb.Object{}
-	target := row.object
-	err := backup.VisitChanges(encoded[timeLength:], func(change replication.Change) error {
-		indexKey, isObjectRow := rangestate.ParseVersionRowKey(change.Key)
-		row.key = string(indexkey.Name(indexKey))
-		row.wasCurrent = isObjectRow
-		err := indexpb.DecodeRow(change.Value, target)
-		if target == original && isObjectRow && !original.IsDeleteMarker && original.VersionId != row.object.VersionId {
-			row.original = original
+// decodeDeletedRow takes a value under prefixDeletedRow. original is nil for a history row, and for a key that had none.
+func decodeDeletedRow(encoded []byte) (row deletedRow, original *indexpb.Object, flags deletionFlags, err error) {
+	row.deletedMs, flags = int64(binary.BigEndian.Uint64(encoded)), deletionFlags(encoded[timeLength])
+	err = backup.VisitChanges(encoded[timeLength+1:], func(change replication.Change) error {
+		object := &indexpb.Object{}
+		if row.object != nil || flags&flagIsOriginal != 0 {
+			original = object
 		}
-		target = original
-		return err
+		if row.object == nil {
+			indexKey, isObjectRow := rangestate.ParseVersionRowKey(change.Key)
+			row.key, row.bucketID, row.object, row.wasCurrent = string(indexkey.Name(indexKey)), indexkey.BucketID(indexKey), object, isObjectRow
+		}
+		return indexpb.DecodeRow(change.Value, object)
 	})
-	return row, err
+	return row, original, flags, err
 }
 
-// appendDeletedRow merges row with the last of rows if that is the same version. The later deletion has its final
-// tags and locators.
-func appendDeletedRow(rows []deletedRow, row deletedRow) []deletedRow {
-	if len(rows) == 0 || rows[len(rows)-1].object.VersionNumber != row.object.VersionNumber {
-		return append(rows, row)
+// originalTracker follows the deletions of one object row after another, from sinceMs on.
+type originalTracker struct {
+	sinceMs int64
+	rowKey  []byte
+	// original is the object that the row had at sinceMs, or nil, and originalValue is its stored form.
+	original      *indexpb.Object
+	originalValue []byte
+	flags         deletionFlags
+}
+
+// addDeletion takes the deletion of object, which is the value of state.
+func (t *originalTracker) addDeletion(state *rowState, object *indexpb.Object) error {
+	if !bytes.Equal(t.rowKey, state.key) {
+		if err := t.findOriginal(state, object); err != nil {
+			return err
+		}
 	}
-	last := &rows[len(rows)-1]
-	wasCurrent := last.wasCurrent || row.wasCurrent
-	original := cmp.Or(last.original, row.original)
-	// All objects from before versioning have one number, so an original that undelete has restored has that of its successor.
-	isOriginal := func(candidate, other deletedRow) bool {
-		return other.original != nil && other.original.VersionId == candidate.object.VersionId
+	successor, err := decodeOptionalObject(state.successorValue)
+	isReverted := t.original != nil && successor != nil && t.original.VersionNumber <= successor.VersionNumber && successor.VersionNumber < object.VersionNumber
+	if !isReverted {
+		t.flags |= flagWasDeleted
 	}
-	if isOriginal(*last, row) || row.deletedMs > last.deletedMs && !isOriginal(row, *last) {
-		*last = row
+	return err
+}
+
+// findOriginal starts a row with its first deletion. The deleted object is better evidence than the value before sinceMs,
+// whose successors can be in a gap of the log.
+func (t *originalTracker) findOriginal(state *rowState, deleted *indexpb.Object) error {
+	earlier, err := decodeOptionalObject(state.originalValue)
+	*t = originalTracker{sinceMs: t.sinceMs, rowKey: bytes.Clone(state.key), original: earlier, originalValue: state.originalValue}
+	// Below release.FinalTimes, a promoted version has no RestoredMs.
+	isPromoted := earlier != nil && earlier.ModifiedMs > deleted.ModifiedMs
+	mayHaveLaterTags := state.writeCountSince > 1 && deleted.MetadataVersionId != 0
+	switch {
+	case getCurrentSinceMs(deleted) >= t.sinceMs || isPromoted || mayHaveLaterTags && earlier != nil && isSameWrite(deleted, earlier):
+		t.flags = flagNeedsEarlierLog
+	case mayHaveLaterTags:
+		t.original, t.originalValue, t.flags = deleted, bytes.Clone(state.value), flagNeedsEarlierLog
+	default:
+		t.original, t.originalValue = deleted, bytes.Clone(state.value)
 	}
-	last.wasCurrent = wasCurrent
-	last.original = original
-	return rows
+	return err
+}
+
+// decodeOptionalObject returns nil for an empty value.
+func decodeOptionalObject(value []byte) (*indexpb.Object, error) {
+	if len(value) == 0 {
+		return nil, nil
+	}
+	object := &indexpb.Object{}
+	return object, indexpb.DecodeRow(value, object)
 }

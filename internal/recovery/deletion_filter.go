@@ -20,7 +20,7 @@ import (
 // A range writes a row again before it deletes it, so the log alone has most of what undelete needs:
 //
 //  1. The first read of the log sorts only the rows that a batch deletes from sinceMs on.
-//  2. A row is *rewritten* if it may have had another object at sinceMs than the one that was deleted.
+//  2. A row is *rewritten* if it may have had another object, or other tags, at sinceMs than at its deletion.
 //  3. Only for those, the log is read again, and so are the chunks of their checkpoints.
 
 // prefixRewrittenRow starts the scratch keys that list the rewritten rows. No row key starts with it.
@@ -99,7 +99,7 @@ func (h *history) markRewrittenRows(span replication.Span) error {
 				first = object
 			}
 			_, isObjectRow := rangestate.ParseVersionRowKey(rowKey)
-			isRewritten = isObjectRow && (getCurrentSinceMs(object) >= h.filter.sinceMs || object.VersionId != first.VersionId)
+			isRewritten = isObjectRow && (getCurrentSinceMs(object) >= h.filter.sinceMs || object.VersionId != first.VersionId || object.MetadataVersionId != 0)
 		}
 		if !isRewritten {
 			return nil

@@ -74,11 +74,11 @@ func TestUndeleteReadsOnlyTheChunksOfRewrittenRows(t *testing.T) {
 		h.cachedChunk = checkpoint.Chunks[1]
 		h.cachedRows = backup.AppendChange(backup.AppendChange(nil, makeObjectChange("c", 7, 1)), makeObjectChange("d", 8, 2))
 		var actual []string
-		err := h.visitDeletedRows(t.Context(), time.UnixMilli(filterSinceMs), func(rows []deletedRow) error {
-			actual = append(actual, fmt.Sprintf("%s:%d:%d", rows[0].key, rows[0].object.VersionId, rows[0].original.GetVersionId()))
+		err := h.visitDeletedKeys(t.Context(), time.UnixMilli(filterSinceMs), func(key deletedKey) error {
+			actual = append(actual, fmt.Sprintf("%s:%d:%d", key.rows[0].key, key.rows[0].object.VersionId, key.original.GetVersionId()))
 			return nil
 		})
-		if expected := []string{"a:2:0", "c:3:7", "d:4:0", "f:6:0"}; !slices.Equal(actual, expected) {
+		if expected := []string{"a:2:2", "c:3:7", "d:4:4", "f:6:6"}; !slices.Equal(actual, expected) {
 			t.Errorf("the deleted keys, versions and originals are %q, expected %q", actual, expected)
 		}
 		return err

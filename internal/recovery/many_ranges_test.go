@@ -180,7 +180,7 @@ func BenchmarkSearchOfUndelete(b *testing.B) {
 			}
 			next, err := h.selectHistory(slices.Clone(manifests))
 			keyCount := 0
-			err = cmp.Or(err, h.visitDeletedRows(b.Context(), time.UnixMilli(sinceMs), func([]deletedRow) error { keyCount++; return nil }))
+			err = cmp.Or(err, h.visitDeletedKeys(b.Context(), time.UnixMilli(sinceMs), func(deletedKey) error { keyCount++; return nil }))
 			if gaps := h.listDeletionGaps(manifests, sinceMs); err == nil && (keyCount != deletionCount || len(gaps) > 0 || next != nil) {
 				b.Errorf("%d keys and %d gaps were found, expected %d keys", keyCount, len(gaps), deletionCount)
 			}

@@ -25,6 +25,10 @@ type rowState struct {
 	// isChangedSince reports a change at or after Base.ReplayFromMs. originalValue is the value before it, or empty.
 	isChangedSince bool
 	originalValue  []byte
+	// writeCountSince counts the values that were logged from that time on. A deletion logs one too.
+	writeCountSince int
+	// successorValue is set for a deletionVisitor, if the row gets a value again at the time of its deletion.
+	successorValue []byte
 }
 
 // spanDeletion is a ChangeDeleteSpan that may cover the following rows.
@@ -143,6 +147,9 @@ func (m *rowMerger) applyChanges(lastPosition []byte) error {
 			row.value = append(row.value[:0], m.next.Value...)
 			row.exists = true
 			row.order = append(row.order[:0], order...)
+			if row.isChangedSince {
+				row.writeCountSince++
+			}
 		case m.next.Kind == replication.ChangeDeleteSpan:
 			m.deletions = append(m.deletions, spanDeletion{bytes.Clone(m.next.Value), bytes.Clone(order)})
 		case row.exists:
@@ -166,26 +173,34 @@ func (m *rowMerger) reportDeletion() error {
 	if m.visitDeletion == nil {
 		return nil
 	}
-	if isRepeated, err := m.isDeletionRepeated(); isRepeated || err != nil {
+	isRepeated, successorValue, err := m.readRestOfBatch()
+	if isRepeated || err != nil {
 		return err
 	}
+	m.row.successorValue = successorValue
 	return m.visitDeletion(&m.row, m.getTimeMs())
 }
 
-// isDeletionRepeated reports whether the batch of the deletion at the iterator goes on to write the current row.
-// Such a batch overlaps the base or another replica's batch, and its deletion removed an earlier value.
-func (m *rowMerger) isDeletionRepeated() (isRepeated bool, err error) {
+// readRestOfBatch examines the changes of the current row that follow the deletion at the iterator in its batch. isRepeated reports
+// that one writes the deleted value. Such a batch overlaps the base or another replica's batch, and its deletion removed an earlier value.
+func (m *rowMerger) readRestOfBatch() (isRepeated bool, successorValue []byte, err error) {
 	later, err := m.changes.Clone(pebble.CloneOptions{})
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
 	key := m.changes.Key()
 	batchPrefix := key[:len(key)-ordinalLength]
-	write := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: m.row.key, Value: m.row.value})
-	for isValid := later.SeekGE(key); isValid && !isRepeated && bytes.HasPrefix(later.Key(), batchPrefix); isValid = later.Next() {
-		isRepeated = bytes.Equal(later.Value()[timeLength:], write)
+	for isValid := later.SeekGE(key); isValid && !isRepeated && err == nil && bytes.HasPrefix(later.Key(), batchPrefix); isValid = later.Next() {
+		isSimultaneous := bytes.Equal(later.Value()[:timeLength], m.changes.Value()[:timeLength])
+		err = backup.VisitChanges(later.Value()[timeLength:], func(change replication.Change) error {
+			isRepeated = change.Kind == replication.ChangeSet && bytes.Equal(change.Value, m.row.value)
+			if change.Kind == replication.ChangeSet && isSimultaneous && successorValue == nil {
+				successorValue = bytes.Clone(change.Value)
+			}
+			return nil
+		})
 	}
-	return isRepeated, later.Close()
+	return isRepeated, successorValue, errors.Join(err, later.Close())
 }
 
 // scanLatest visits, in key order, the rows of span that exist at the end of the history. They belong to the

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,12 +17,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexkey"
-	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // A gateway copies objects with copyBytesPerGateway of records at once, and an object counts as at least minCopyBytes.
@@ -33,10 +30,6 @@ const (
 	// maxConcurrentCopies bounds the memory of the command.
 	maxConcurrentCopies = 8192
 )
-
-// errPositionTaken is the outcome of a version that UndeleteRequest.Overwrites does not suffice to restore.
-var errPositionTaken = errors.New("a later object of the key has its position, as in a bucket that was created again; " +
-	"create an empty bucket with versioning, and repeat the command with --to and its name")
 
 // UndeleteRequest selects deleted objects.
 type UndeleteRequest struct {
@@ -65,6 +58,8 @@ type UndeletedObject struct {
 	WrittenAt time.Time `json:"written_at,omitzero"`
 	// OmittedWriteAt is set if the object is the one of that time, and a later write of the key is not restored.
 	OmittedWriteAt time.Time `json:"omitted_write_at,omitzero"`
+	// OmitsLaterTags reports that the object has the tags of that time, and that a later change of them is not restored.
+	OmitsLaterTags bool `json:"omits_later_tags,omitempty"`
 	// IsSkipped reports that the key exists, and was not replaced.
 	IsSkipped bool   `json:"skipped"`
 	Error     string `json:"error,omitempty"`
@@ -105,43 +100,13 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 		return nil, errors.New("no gateway is running")
 	}
 	sources, err := u.listSourceBuckets(ctx, clusterMap)
-	for _, pass := range u.planPasses(sources) {
-		if err == nil {
-			err = u.undeleteBucket(ctx, pass.source, pass.isSelected)
-		}
+	if err == nil && len(sources) > 0 {
+		err = u.undeleteBuckets(ctx, sources)
 	}
 	return u.gaps, err
 }
 
-// undeletePass restores the keys of source whose newest deleted row is selected.
-type undeletePass struct {
-	source     *clusterpb.Bucket
-	isSelected func(deletedRow) bool
-}
-
-// planPasses takes the buckets of one name, oldest first. If several of them had a key, the result must be its object
-// of Since, and otherwise that of the newest bucket. Versions return to their positions instead.
-func (u *undeletion) planPasses(sources []*clusterpb.Bucket) (passes []undeletePass) {
-	prefersOriginals := !u.request.RestoresLatest && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF
-	hasOriginal := func(row deletedRow) bool { return row.original != nil || !row.isRecent }
-	var originalPasses []undeletePass
-	for index, source := range sources {
-		sinceMs := u.request.Since.UnixMilli()
-		if prefersOriginals && index+1 < len(sources) && source.CreatedMs < sinceMs && sources[index+1].CreatedMs >= sinceMs {
-			passes = append(passes, undeletePass{source, func(row deletedRow) bool { return !hasOriginal(row) }})
-			originalPasses = append(originalPasses, undeletePass{source, hasOriginal})
-		} else {
-			passes = append(passes, undeletePass{source, func(deletedRow) bool { return true }})
-		}
-	}
-	passes = append(passes, originalPasses...)
-	if !u.request.Overwrites { // The first copy of a key remains.
-		slices.Reverse(passes)
-	}
-	return passes
-}
-
-// reportGap adds gap unless an earlier pass has.
+// reportGap adds gap unless it was reported before.
 func (u *undeletion) reportGap(gap string) {
 	if !slices.Contains(u.gaps, gap) {
 		u.gaps = append(u.gaps, gap)
@@ -200,10 +165,10 @@ func listReplayBases(manifests []*backuppb.Manifest, sinceMs int64) []*recoveryp
 }
 
 // withHistory reads the log of the running history, or of the one that the operator has selected, from the first deletion on.
-func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, found catalog, keys *backuppb.KeySpan,
+func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, found catalog, spans []*backuppb.KeySpan,
 	listRowSpans func(*backuppb.KeySpan) []replication.Span, use func(*history) error,
 ) error {
-	bases, err := assignBases([]*backuppb.KeySpan{keys}, listReplayBases(found.manifests, u.request.Since.UnixMilli()))
+	bases, err := assignBases(spans, listReplayBases(found.manifests, u.request.Since.UnixMilli()))
 	if err != nil {
 		return err
 	}
@@ -230,53 +195,48 @@ func (u *undeletion) withHistory(ctx context.Context, schema backup.Schema, foun
 	}, use)
 }
 
-func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket, isSelected func(deletedRow) bool) error {
-	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
-	keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
-	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
-		u.reportGap(formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
-	}
-	for _, gap := range u.unarchived {
-		if gap.Span.Overlaps(keys) {
-			u.reportGap(formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
-		}
+// undeleteBuckets takes the buckets of one name, oldest first. A key is restored once, from the deletions of all of them.
+func (u *undeletion) undeleteBuckets(ctx context.Context, sources []*clusterpb.Bucket) error {
+	var spans []*backuppb.KeySpan
+	isVersioned := map[uint64]bool{}
+	for _, source := range sources {
+		prefix := indexkey.Encode(source.Id, u.request.Prefix)
+		keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
+		spans, isVersioned[source.Id] = append(spans, keys), source.Versioning != clusterpb.Versioning_VERSIONING_OFF
+		u.reportUnarchivedChanges(keys)
 	}
 	var copies errgroup.Group
 	copies.SetLimit(maxConcurrentCopies)
 	copyBytes := semaphore.NewWeighted(copyBytesPerGateway * int64(len(u.gatewayIDs)))
 	needsEarlierLog := false
-	startKey := func(rows []deletedRow) error {
-		if !isSelected(rows[0]) {
-			return ctx.Err()
-		}
-		needsEarlierLog = needsEarlierLog || rows[0].wasCurrent && rows[0].isRecent && !u.request.RestoresLatest
-		hasVersions := sourceBucket.Versioning != clusterpb.Versioning_VERSIONING_OFF || rows[0].object.VersionNumber > 0
-		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
+	startKey := func(key deletedKey) error {
+		needsEarlierLog = needsEarlierLog || key.needsEarlierLog && !u.request.RestoresLatest
+		plan := key.planRestoration(u.request.RestoresLatest, u.bucket.Id, isVersioned)
+		if len(plan.versions) > 0 && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
 			return fmt.Errorf("the source bucket %q had versions; enable versioning on bucket %q first", u.request.Bucket, u.bucket.Name)
 		}
-		recordBytes := int64(minCopyBytes) // A copy holds one record at a time.
-		for _, row := range rows {
-			recordBytes = max(recordBytes, int64(min(max(row.object.Size, row.original.GetSize()), format.MaxRecordSize)))
-		}
+		recordBytes := int64(max(minCopyBytes, min(plan.findLargestSize(), format.MaxRecordSize))) // A copy holds one record at a time.
 		if err := copyBytes.Acquire(ctx, recordBytes); err != nil {
 			return err
 		}
 		copies.Go(func() error {
 			defer copyBytes.Release(recordBytes)
-			u.undeleteKey(ctx, rows, hasVersions)
+			u.undeleteKey(ctx, plan)
 			return nil
 		})
 		return ctx.Err()
 	}
-	err := u.withHistory(ctx, backup.IndexSchema, u.found, keys, listVersionSpans, func(h *history) error {
+	err := u.withHistory(ctx, backup.IndexSchema, u.found, spans, listVersionSpans, func(h *history) error {
 		if h.forks.isAmbiguous || h.hasForkBeforeRecovery(u.request.Since.UnixMilli()) {
-			u.reportGap(FormatSpan(keys) + ", because the log has two histories and does not show which was served last")
+			for _, keys := range spans {
+				u.reportGap(FormatSpan(keys) + ", because the log has two histories and does not show which was served last")
+			}
 		}
 		if err := u.reportUndecodableStripes(ctx, h); err != nil {
 			return err
 		}
 		// The log may be read again.
-		err := cmp.Or(h.visitDeletedRows(ctx, u.request.Since, startKey), u.reportUndecodableStripes(ctx, h))
+		err := cmp.Or(h.visitDeletedKeys(ctx, u.request.Since, startKey), u.reportUndecodableStripes(ctx, h))
 		sinceMs := u.request.Since.UnixMilli()
 		if needsEarlierLog { // A deletion logs its row, but an overwrite does not: the object of Since comes from the changes after the base.
 			sinceMs = 0
@@ -289,113 +249,14 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	return errors.Join(err, copies.Wait())
 }
 
-// undeleteKey takes the deleted rows of one key, newest first. It reports a failure to visit, so that other keys continue.
-//
-// Each version that the key no longer has returns to its position. The newest is first, and a failure ends the work
-// on the key, so that an older version is never current by mistake. If the newest row was the current object and is
-// not current after that, for example because a delete marker hides it, a copy of the key's object becomes a new one.
-func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVersions bool) {
-	isNewestCurrent := false
-	if hasVersions {
-		// An overwrite before the bucket was versioned has left no version, so the original returns as the null version.
-		if rows[0].original != nil && rows[0].object.VersionNumber == 0 && !u.request.RestoresLatest {
-			rows[0] = rows[0].selectOriginal()
-		}
-		selected, err := u.dropUnneededMarkers(ctx, rows)
-		if err != nil {
-			u.reportOutcome(rows[0].describeVersion(), false, err)
-			return
-		}
-		rows = selected
-		hasNullVersion := false // A dry run cannot learn that from the gateway.
-		for index, row := range rows {
-			// With Overwrites, the null version that the key had at Since returns under a version ID.
-			if hasNullVersion && !row.object.HasVersionId && (row.isRecent || !u.request.Overwrites) {
-				continue
-			}
-			response, err := u.callGateway(ctx, row, true, u.request.IsDryRun)
-			hasNullVersion = hasNullVersion || !row.object.HasVersionId && !response.GetIsSkipped()
-			isNewestCurrent = isNewestCurrent || index == 0 && response.GetIsCurrent()
-			isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || index == 0 && row.wasCurrent)
-			switch {
-			case response.GetVersionExists() || isSkippedSilently:
-			case response.GetIsSkipped() && u.request.Overwrites && !row.isRecent:
-				u.reportOutcome(row.describeVersion(), false, errPositionTaken)
-			default:
-				u.reportOutcome(row.describeVersion(), response.GetIsSkipped(), err)
-			}
-			if err != nil {
-				return
-			}
+// reportUnarchivedChanges reports the intervals from Since on in which changes of keys have not reached the log.
+func (u *undeletion) reportUnarchivedChanges(keys *backuppb.KeySpan) {
+	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
+		u.reportGap(formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
+	}
+	for _, gap := range u.unarchived {
+		if gap.Span.Overlaps(keys) {
+			u.reportGap(formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
 		}
 	}
-	if len(rows) > 0 && rows[0].wasCurrent && !isNewestCurrent {
-		u.undeleteObject(ctx, rows[0])
-	}
-}
-
-// undeleteObject copies the object that the key of row had at Since. It copies that of row if the key had none, or
-// with RestoresLatest.
-func (u *undeletion) undeleteObject(ctx context.Context, row deletedRow) {
-	if row.original != nil && !u.request.RestoresLatest {
-		row = row.selectOriginal()
-	}
-	response, err := u.callGateway(ctx, row, false, u.request.IsDryRun)
-	u.reportOutcome(row.describeObject(), response.GetIsSkipped(), err)
-}
-
-// dropUnneededMarkers keeps a delete marker only if it is older than the deletions to undo, and either hid a version
-// that will be restored or was restored by an earlier run.
-func (u *undeletion) dropUnneededMarkers(ctx context.Context, rows []deletedRow) ([]deletedRow, error) {
-	isOldMarker := func(row deletedRow) bool {
-		return row.object.IsDeleteMarker && row.object.ModifiedMs < u.request.Since.UnixMilli()
-	}
-	hasOldMarker := slices.ContainsFunc(rows, isOldMarker)
-	hasMissingVersion := false
-	var selected []deletedRow
-	for _, row := range slices.Backward(rows) {
-		isMarker := row.object.IsDeleteMarker
-		if isMarker && !isOldMarker(row) {
-			continue
-		}
-		exists := false
-		if hasOldMarker && !hasMissingVersion {
-			response, err := u.callGateway(ctx, row, true, true)
-			if err != nil {
-				return nil, err
-			}
-			exists = response.VersionExists
-			hasMissingVersion = !exists && !isMarker
-		}
-		if exists || hasMissingVersion || !isMarker {
-			selected = append(selected, row)
-		}
-	}
-	slices.Reverse(selected)
-	return selected, nil
-}
-
-// callGateway tries the gateways until one receives the request. The map can still list those of a site that has just failed.
-func (u *undeletion) callGateway(ctx context.Context, row deletedRow, restoresVersion, isDryRun bool) (response *recoverypb.UndeleteResponse, err error) {
-	request := &recoverypb.UndeleteRequest{
-		BucketId: u.bucket.Id, Key: []byte(row.key), Row: indexpb.EncodeRow(row.object),
-		Overwrites: u.request.Overwrites, IsDryRun: isDryRun, RestoresVersion: restoresVersion,
-	}
-	for _, index := range rand.Perm(len(u.gatewayIDs)) {
-		response, err = undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[index], rpc.LaneMetadata, request)
-		if !errors.Is(err, rpc.ErrNotSent) {
-			break
-		}
-	}
-	return response, err
-}
-
-func (u *undeletion) reportOutcome(outcome UndeletedObject, isSkipped bool, err error) {
-	outcome.IsSkipped = isSkipped
-	if err != nil {
-		outcome.Error = err.Error()
-	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.visit(outcome)
 }

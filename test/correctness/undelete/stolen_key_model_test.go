@@ -205,7 +205,7 @@ func TestUndeleteRestoresANullVersionThatADeletionMadeCurrent(t *testing.T) {
 		f.RequireSuccess(http.MethodPut, "key", "replacement")
 		f.DeleteURLs("key?versionId=null")
 		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
-		requireUndeleted(f, recovery.UndeleteRequest{Since: since, Overwrites: true}, "key key key")
-		f.RequireContents("key", "first second replacement")
+		requireUndeleted(f, recovery.UndeleteRequest{Since: since, Overwrites: true}, "key key key key")
+		f.RequireContents("key", "first second replacement second")
 	})
 }

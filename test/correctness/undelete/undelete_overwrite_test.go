@@ -1,6 +1,7 @@
 package undelete
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -173,6 +174,62 @@ func TestUndeleteAfterAnOverwriteInAnEarlierGap(t *testing.T) {
 		f.DeleteURLs("overwritten")
 		if outcomes, gaps, err := f.UndeleteSince(since); len(gaps) != 1 || err != nil {
 			f.T.Errorf("undelete gave %+v, the gaps %q and the error %v, expected the gap that has the object of its time", outcomes, gaps, err)
+		}
+	})
+}
+
+// The command is interrupted after its first restoration for a key whose versions were all deleted.
+func TestUndeleteNeverMakesALaterVersionCurrent(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, since time.Time) {
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.DeleteURLs(append(f.PutVersions("photo", "damaged"), "photo?versionId=null")...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		ctx, cancel := context.WithCancel(f.T.Context())
+		defer cancel()
+		request := recovery.UndeleteRequest{Bucket: testcluster.Bucket, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+		_, _ = client.Undelete(ctx, request, func(recovery.UndeletedObject) { cancel() }) // The key is checked instead.
+		requireBody(f, "photo", "original")
+		_, err := undelete(f, request)
+		fixture.RequireNoError(f.T, err)
+		f.RequireContents("photo", "original damaged original")
+	})
+}
+
+func TestUndeleteRestoresTheMetadataAndTheTagsOfItsTime(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, _ time.Time) {
+		f.RequireSuccess(http.MethodPut, "tagged", "original")
+		time.Sleep(2 * time.Second)
+		since := time.Now()
+		time.Sleep(2 * time.Second)
+		f.RequireSuccess(http.MethodPut, "photo", "", "X-Amz-Copy-Source", testcluster.Bucket+"/photo", "X-Amz-Metadata-Directive", "REPLACE", "Cache-Control", "public")
+		f.RequireSuccess(http.MethodPut, "tagged?tagging", "<Tagging><TagSet><Tag><Key>expire</Key><Value>now</Value></Tag></TagSet></Tagging>")
+		f.DeleteURLs("photo", "tagged")
+		outcomes, gaps, err := f.UndeleteSince(since)
+		if err != nil || len(gaps) > 0 || len(outcomes) != 2 {
+			f.T.Fatalf("undelete gave %+v, the gaps %q and the error %v, expected two objects", outcomes, gaps, err)
+		}
+		for _, outcome := range outcomes {
+			header := f.RequireSuccess(http.MethodGet, outcome.Key, "").Header
+			if header.Get("Cache-Control") != "" || header.Get("X-Amz-Tagging-Count") != "" || outcome.OmittedWriteAt.IsZero() != outcome.OmitsLaterTags {
+				f.T.Errorf("the outcome %+v has the headers %v, expected those of the PUT and one omitted change", outcome, header)
+			}
+		}
+	})
+}
+
+func TestUndeleteGivesTheDefaultRetentionToAVersionWhoseOwnHasEnded(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, since time.Time) {
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.RequireSuccess(http.MethodPut, "?object-lock", defaultRetention)
+		until := time.Now().Add(3 * time.Second).UTC().Format(time.RFC3339)
+		written := f.RequireSuccess(http.MethodPut, "locked", "content", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", until)
+		url := "locked?versionId=" + written.Header.Get("X-Amz-Version-Id")
+		time.Sleep(10 * time.Second)
+		f.DeleteURLs(url)
+		requireUndeleted(f, recovery.UndeleteRequest{Since: since}, "locked")
+		if actual := f.SendRequest(0, http.MethodDelete, url, ""); actual.Status != http.StatusForbidden {
+			f.T.Errorf("the deletion of the restored version returned %+v, expected status 403", actual)
 		}
 	})
 }
