@@ -122,7 +122,24 @@ func ComputeGroupMargin(group *clusterpb.Group, summary *clusterpb.GroupSummary,
 	return margin
 }
 
-// CountSlotBlocks returns the number of blocks that one slot of the group holds. summary may be nil.
+// CountShardBlocks returns the number of blocks that the extents of class have in a slot of site.
+func CountShardBlocks(class *clusterpb.ExtentClass, site int) uint64 {
+	if excluded, hasTwoSites := erasure.Geometry(class.Geometry).ExcludedSite(); hasTwoSites && excluded == site {
+		return 0
+	}
+	return class.BlockCount
+}
+
+// CountSiteSlotBlocks returns the number of blocks that one slot of the group holds in site. summary may be nil.
+func CountSiteSlotBlocks(summary *clusterpb.GroupSummary, site int) (blockCount uint64) {
+	for _, class := range summary.GetClasses() {
+		blockCount += CountShardBlocks(class, site)
+	}
+	return blockCount
+}
+
+// CountSlotBlocks returns the number of blocks in one shard of each of the group's extents. A slot holds fewer if an extent
+// omits its site. summary may be nil.
 func CountSlotBlocks(summary *clusterpb.GroupSummary) uint64 {
 	var blockCount uint64
 	for _, class := range summary.GetClasses() {

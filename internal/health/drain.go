@@ -42,7 +42,7 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 		for slot := range outage.RemoveAbsentSlots(draining).All() {
 			if drained.containsDrive(s.Map, group.DriveIds[slot]) {
 				response.SlotCount++
-				response.Bytes += cluster.CountSlotBlocks(s.summaries[groupID]) * drive.BlockSize
+				response.Bytes += cluster.CountSiteSlotBlocks(s.summaries[groupID], slot%cluster.SiteCount) * drive.BlockSize
 			}
 			if _, err := layout.ReplaceSlot(groupID, slot); err != nil {
 				blockedReasons[fmt.Sprintf("site %s has too few other online drives with free space", GetSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true

@@ -164,12 +164,12 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 			progress.GroupCount++
 		}
 		for _, class := range s.summaries[group.Id].GetClasses() {
-			slotCount := leaving.Count()
+			uncopied := leaving
 			if group.Move != nil && class.CopiedMoveId == group.Move.Id {
-				slotCount--
+				uncopied = uncopied.Without(int(group.Move.Slot))
 			}
-			if cluster.IsRebuiltByRepair(class) && slotCount > 0 {
-				progress.BacklogBytes += countSlotBytes(class) * uint64(slotCount)
+			if cluster.IsRebuiltByRepair(class) && !uncopied.IsEmpty() {
+				progress.BacklogBytes += countSlotBytes(class) * uint64(uncopied.Intersect(erasure.Geometry(class.Geometry).Slots()).Count())
 				progress.BacklogExtents += class.ExtentCount
 			}
 		}

@@ -67,7 +67,7 @@ func (b *siteBalancer) listTransfers(from, to *driveState, sign float64) []trans
 	transfers := make([]transfer, 0, 2*maxExchangeSlots)
 	for _, group := range from.groups {
 		if len(transfers) < maxExchangeSlots && b.canMove(group) {
-			transfers = append(transfers, transfer{group: group, from: from, to: to, weight: sign * group.computeWeight(b.reservedBytes)})
+			transfers = append(transfers, transfer{group: group, from: from, to: to, weight: sign * group.computeWeight(from.Site, b.reservedBytes)})
 		}
 	}
 	return transfers
@@ -119,7 +119,7 @@ func (s *exchangeSearch) isChoiceAllowed() bool {
 		var receivedBytes uint64
 		for _, other := range s.chosen {
 			if other.to == chosen.to {
-				receivedBytes += other.group.SlotBytes
+				receivedBytes += other.group.countSlotBytes(other.to.Site)
 			}
 		}
 		if !chosen.keepsSpread || !s.hasSpaceForMove(chosen.to, receivedBytes) ||

@@ -42,14 +42,17 @@ type SlotID struct {
 
 // countAddedBytes returns the space that the drive needs for a slot of group.
 func (d *Drive) countAddedBytes(group *Group, slot int) uint64 {
-	return group.SlotBytes - min(group.SlotBytes, d.FormerBytes[SlotID{group.ID, slot}])
+	slotBytes := group.countSlotBytes(d.Site)
+	return slotBytes - min(slotBytes, d.FormerBytes[SlotID{group.ID, slot}])
 }
 
 // Group describes one placement group.
 type Group struct {
 	ID        uint32
 	Drives    []uint64 // by slot
-	SlotBytes uint64   // bytes stored in each slot
+	SlotBytes uint64   // bytes of one shard of every extent
+	// OmittedBytes has, by site, the part of SlotBytes whose extents have no shard there.
+	OmittedBytes [SiteCount]uint64
 	// SizePercent is the share of new data that the group receives, relative to the other groups.
 	SizePercent uint32
 	// RebuildingSlots have been replaced, and their drives still receive the shards.
@@ -68,6 +71,9 @@ func chooseSizePercent(groupID uint32) uint32 {
 	const stride = 31 // The golden section of the 51 sizes.
 	return minSizePercent + groupID*stride%(maxSizePercent-minSizePercent+1)
 }
+
+// countSlotBytes returns the bytes stored in each slot of g in site.
+func (g *Group) countSlotBytes(site int) uint64 { return g.SlotBytes - g.OmittedBytes[site] }
 
 func (g *Group) computeSize() float64 { return float64(g.SizePercent) / 100 }
 
@@ -167,7 +173,7 @@ func getOrCreateDomain[Key comparable](domains map[Key]*failureDomain, key Key) 
 }
 
 func (l *Layout) addGroup(group Group) {
-	added := &Group{ID: group.ID, Drives: make([]uint64, len(group.Drives)), SlotBytes: group.SlotBytes, SizePercent: group.SizePercent}
+	added := &Group{ID: group.ID, Drives: make([]uint64, len(group.Drives)), SlotBytes: group.SlotBytes, OmittedBytes: group.OmittedBytes, SizePercent: group.SizePercent}
 	l.groups[group.ID] = added
 	for slot, driveID := range group.Drives {
 		l.assignSlot(added, slot, driveID)
@@ -179,16 +185,17 @@ func (l *Layout) addGroup(group Group) {
 
 // assignSlot moves the slot from its current drive, if any, to driveID.
 func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
+	slotBytes := group.countSlotBytes(slot % SiteCount)
 	if previous := l.drives[group.Drives[slot]]; previous != nil {
 		previous.groups = slices.DeleteFunc(previous.groups, func(other *Group) bool { return other == group })
-		previous.storedBytes -= float64(group.SlotBytes)
-		previous.UsedBytes -= min(previous.UsedBytes, group.SlotBytes)
+		previous.storedBytes -= float64(slotBytes)
+		previous.UsedBytes -= min(previous.UsedBytes, slotBytes)
 		previous.totalSize -= group.computeSize()
 	}
 	group.Drives[slot] = driveID
 	if drive := l.drives[driveID]; drive != nil {
 		drive.groups = append(drive.groups, group)
-		drive.storedBytes += float64(group.SlotBytes)
+		drive.storedBytes += float64(slotBytes)
 		drive.UsedBytes += drive.countAddedBytes(group, slot)
 		drive.totalSize += group.computeSize()
 		drive.jitter = l.random.Float64()
@@ -300,6 +307,6 @@ func (l *Layout) chooseDestination(group *Group, slot int, hasSpace spaceCheck, 
 // newLoadCost returns a function that computes the load of a drive after it receives a slot of g.
 func (g *Group) newLoadCost(reservedBytes float64) func(*driveState) float64 {
 	return func(drive *driveState) float64 {
-		return drive.computeLoad(reservedBytes, g.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
+		return drive.computeLoad(reservedBytes, g.computeWeight(drive.Site, reservedBytes)+reservedBytes*drive.jitter/2)
 	}
 }

@@ -53,7 +53,7 @@ func (l *Layout) addRebuild(group *Group, slot int) {
 		return
 	}
 	drive.rebuildCount++
-	if group.SlotBytes >= minSpreadSlotBytes {
+	if group.countSlotBytes(drive.Site) >= minSpreadSlotBytes {
 		drive.largeRebuildCount++
 		drive.machine.largeRebuildCount++
 	}
@@ -65,7 +65,7 @@ func (l *Layout) newRebuildCost(group *Group, slot int) func(*driveState) float6
 	const almostFullCost = 1e6
 	site := &l.sites[slot%SiteCount]
 	computeLoad := group.newLoadCost(site.computeSlotReservation(reservedFill))
-	if group.SlotBytes < minSpreadSlotBytes {
+	if group.countSlotBytes(slot%SiteCount) < minSpreadSlotBytes {
 		return computeLoad
 	}
 	meanDriveBytes, meanMachineBytes := site.eligibleBytes/float64(len(site.eligibleDrives)), site.eligibleBytes/float64(site.machineCount)

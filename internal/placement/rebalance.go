@@ -34,9 +34,9 @@ func (s *siteState) computeSlotReservation(fill float64) float64 {
 	return fill * s.eligibleBytes / float64(max(1, len(s.eligibleDrives))*GroupsPerDrive)
 }
 
-// computeWeight returns the stored and the reserved bytes of one slot.
-func (g *Group) computeWeight(reservedBytes float64) float64 {
-	return float64(g.SlotBytes) + reservedBytes*g.computeSize()
+// computeWeight returns the stored and the reserved bytes of one slot in site.
+func (g *Group) computeWeight(site int, reservedBytes float64) float64 {
+	return float64(g.countSlotBytes(site)) + reservedBytes*g.computeSize()
 }
 
 // computeLoad returns the weight of the drive's slots plus addedBytes, per byte of capacity.
@@ -87,7 +87,7 @@ func (p *movePlan) canMove(group *Group) bool {
 func (p *movePlan) addMoves(moves []Move) {
 	for _, move := range moves {
 		group := p.layout.groups[move.Group]
-		p.retainedBytes[group.Drives[move.Slot]] += group.SlotBytes
+		p.retainedBytes[group.Drives[move.Slot]] += group.countSlotBytes(move.Slot % SiteCount)
 		p.layout.assignSlot(group, move.Slot, move.Destination)
 		p.movable[move.Group] = false
 		p.moves = append(p.moves, move)
@@ -173,7 +173,7 @@ func (b *siteBalancer) planSingleMoves() {
 func (b *siteBalancer) findMove(source *driveState) (best []Move) {
 	leastLoaded, bestLoad := b.drives[len(b.drives)-1], math.Inf(1)
 	for _, group := range source.groups {
-		weight := group.computeWeight(b.reservedBytes)
+		weight := group.computeWeight(source.Site, b.reservedBytes)
 		// This test avoids a scan of the site for each slot of a layout that cannot be improved.
 		if b.rateTransfer(source, leastLoaded, weight) >= bestLoad || !b.canMove(group) {
 			continue

@@ -43,7 +43,7 @@ func (b *siteBalancer) planSpreadMoves(siteIndex int) {
 // if its machine or its rack is too small for a complete spread, so the slot then counts.
 func (b *siteBalancer) acceptsSpreadMove(destination *driveState, group *Group) bool {
 	return b.computeDeviation(destination) <= b.layout.moveTolerance &&
-		(b.computeLoad(destination, group.computeWeight(b.reservedBytes)) <= (1+maxSpreadOverload)*b.meanLoad ||
+		(b.computeLoad(destination, group.computeWeight(destination.Site, b.reservedBytes)) <= (1+maxSpreadOverload)*b.meanLoad ||
 			!b.site.isDomainUndersized(destination, len(group.Drives)/SiteCount))
 }
 

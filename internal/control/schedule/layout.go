@@ -49,10 +49,14 @@ func BuildLayout(o *Observation, includesMove func(groupID uint32) bool, random 
 			driveIDs = slices.Clone(driveIDs)
 			driveIDs[group.Move.Slot] = group.Move.DestinationDriveId
 		}
-		groups = append(groups, placement.Group{
+		modeled := placement.Group{
 			ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize, SizePercent: getSizePercent(group),
 			RebuildingSlots: group.RebuildingSlots(),
-		})
+		}
+		for site := range modeled.OmittedBytes {
+			modeled.OmittedBytes[site] = modeled.SlotBytes - cluster.CountSiteSlotBlocks(summaries[group.Id], site)*drive.BlockSize
+		}
+		groups = append(groups, modeled)
 	}
 	return placement.NewLayout(drives, groups, random)
 }

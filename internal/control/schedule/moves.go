@@ -8,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/release"
 )
@@ -105,11 +106,16 @@ func (o *Observation) listLimitedMoves() []*clusterpb.Group {
 // countUncopiedBlocks returns the blocks that the move of group has yet to copy.
 func (o *Observation) countUncopiedBlocks(group *clusterpb.Group) (blockCount uint64) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
-		if o.isAwaitedByMoves(class) && class.CopiedMoveId != group.Move.Id {
-			blockCount += class.BlockCount
+		if o.isUncopied(group, class) {
+			blockCount += cluster.CountShardBlocks(class, erasure.SlotSite(int(group.Move.Slot)))
 		}
 	}
 	return blockCount
+}
+
+// isUncopied reports whether the move of group has yet to record a copy of the extents of class, even one without a block.
+func (o *Observation) isUncopied(group *clusterpb.Group, class *clusterpb.ExtentClass) bool {
+	return o.isAwaitedByMoves(class) && class.CopiedMoveId != group.Move.Id
 }
 
 // canCompleteCopy reports whether the copies of the extents of class can be recorded, which needs no lost stripe or a salvage.

@@ -149,5 +149,7 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 
 // isMoveComplete reports whether the destination is online and has every extent of the group.
 func (o *Observation) isMoveComplete(group *clusterpb.Group) bool {
-	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) && countOpenExtents(o.Summaries[group.Id]) == 0 && o.countUncopiedBlocks(group) == 0
+	summary := o.Summaries[group.Id]
+	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) && countOpenExtents(summary) == 0 &&
+		!slices.ContainsFunc(summary.GetClasses(), func(class *clusterpb.ExtentClass) bool { return o.isUncopied(group, class) })
 }

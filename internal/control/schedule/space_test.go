@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // writeSlot charges a slot of the group to the drive, and releases nothing on its former drive.
@@ -34,6 +35,55 @@ func (m *model) replaceLostSlots() {
 			m.t.Fatalf("%d slots of the lost drive %x were not replaced", slotCount, driveID)
 		}
 	}
+}
+
+// addExtentsWithoutSite gives every group two-site extents that are factor times as large as its first class.
+func (m *model) addExtentsWithoutSite(site int, factor uint64) {
+	for groupID, summary := range m.Summaries {
+		geometry, err := erasure.TwoSiteGeometry(len(m.Map.Groups[groupID].DriveIds), site)
+		if err != nil {
+			m.t.Fatal(err)
+		}
+		summary.Classes = append(summary.Classes, &clusterpb.ExtentClass{
+			State: clusterpb.Extent_SEALED, Geometry: uint32(geometry), BlockCount: factor * summary.Classes[0].BlockCount,
+		})
+	}
+}
+
+func TestExtentsThatOmitASiteNeedNoSpaceThere(t *testing.T) {
+	const driveID = 4 << 8
+	newFullModel := func(t *testing.T) *model {
+		m := newModel(t, 4, 3)
+		m.writeUntilFill(0.3)
+		m.addExtentsWithoutSite(int(m.Map.Nodes[m.Map.Drives[driveID].NodeId].Site), 3)
+		return m
+	}
+	t.Run("rebuild", func(t *testing.T) {
+		m := newFullModel(t)
+		m.failDrives(driveID)
+		m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
+		if slotCount := CountSlots(m.Map)[driveID]; slotCount > 0 {
+			t.Errorf("%d slots of the failed drive were not replaced", slotCount)
+		}
+	})
+	t.Run("drain", func(t *testing.T) {
+		m := newFullModel(t)
+		draining := m.Map.Drives[driveID].CloneVT()
+		draining.State = clusterpb.Drive_DRAINING
+		m.apply(&clusterpb.MapUpdate{Drives: []*clusterpb.Drive{draining}})
+		changed := PlanGrowth(m.Observation, m.random)
+		if len(changed) == 0 || changed[0].DriveIds[changed[0].Move.Slot] != driveID {
+			t.Fatalf("the changed groups are %v, expected a move from the draining drive", changed)
+		}
+		group := changed[0]
+		m.apply(&clusterpb.MapUpdate{Groups: changed})
+		for _, class := range m.Summaries[group.Id].Classes {
+			if m.isMoveComplete(group) {
+				t.Fatalf("the move is complete without a recorded copy of %v", class)
+			}
+			class.CopiedMoveId = group.Move.Id
+		}
+	})
 }
 
 func TestRebalancingLeavesSpaceForARebuild(t *testing.T) {
