@@ -169,11 +169,11 @@ func (c *Client) deleteFreedRows(ctx context.Context, key index.Key, records []f
 		// A listing may omit fields of the condition, and the row may have changed since.
 		current, err := c.index.GetVersion(ctx, key, version.Selector())
 		if err == nil && isVersionDeleted(current, candidates, isFreed) && current.VersionId == version.VersionId {
-			if _, _, err = c.index.DeleteVersion(ctx, key, c.control.Map().Header.Epoch, current.Selector(), index.Conditions{IfVersion: current.Version()}); err == nil {
+			if err = c.deleteFreedVersion(ctx, key, current); err == nil {
 				deletedCount++
 			}
 		}
-		if err != nil && !errors.Is(err, index.ErrNotFound) && !errors.Is(err, index.ErrConditionFailed) {
+		if err != nil && !errors.Is(err, index.ErrNotFound) && !errors.Is(err, index.ErrConditionFailed) && !errors.Is(err, index.ErrLocked) {
 			return deletedCount, err
 		}
 	}
@@ -182,6 +182,29 @@ func (c *Client) deleteFreedRows(ctx context.Context, key index.Key, records []f
 	}
 	abortedCount, err := c.abortFreedUploads(ctx, key, isFreed)
 	return deletedCount + abortedCount, err
+}
+
+// deleteFreedVersion also repeats what allowed the lost deletion: the end or the bypass of a retention, and the removal of a legal hold.
+// Nothing can have allowed it before the date of a compliance retention, so such a version gives index.ErrLocked, and stays dangling.
+func (c *Client) deleteFreedVersion(ctx context.Context, key index.Key, version *indexpb.Object) error {
+	epoch, conditions := c.control.Map().Header.Epoch, index.Conditions{IfVersion: version.Version()}
+	if until := version.Lock.GetRetainUntil(); until != nil {
+		now, err := c.control.WaitForTime(ctx)
+		if err != nil {
+			return err
+		}
+		if version.Lock.Mode == clusterpb.RetentionMode_RETENTION_COMPLIANCE && until.TimeMs > now.UnixMilli() {
+			return index.ErrLocked
+		}
+		conditions.ReachedTime = until // The recovery has lost the measured time of the deletion.
+	}
+	if version.Lock.GetLegalHold() {
+		if err := c.index.SetLegalHold(ctx, key, epoch, version.Selector(), false); err != nil {
+			return err
+		}
+	}
+	_, _, err := c.index.DeleteVersion(ctx, key, epoch, version.Selector(), conditions)
+	return err
 }
 
 func refersToAny(locators []*clusterpb.Locator, isSelected map[uint64]bool) bool {
