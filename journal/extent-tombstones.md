@@ -50,6 +50,6 @@ Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 
 
 ## What remains
 
-- If the collector crashes between deleting an extent's row and its files, the sweep deletes them without tombstones, because a file without a row is no proof. Those keys are listed as dangling.
-- So are the keys of a late log on a node that control does not hear.
+- The [crash of a collector](bug-collector-crash-left-dangling-keys.md) left no tombstones until release 0.6.0.
+- The keys of a late log on a node that control does not hear are listed as dangling.
 - An output whose row and files are all gone, from drives that still answer, leaves no trace. Its objects are lost, and `recover` lists them as deleted instead of dangling.

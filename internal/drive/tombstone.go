@@ -14,12 +14,13 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// A tombstone is an empty file which records that the collector has deleted an extent. It needs no block, so a full drive
-// can store it. It has a name of its own, because a shard file can also become empty through damage.
+// A tombstone is an empty file which records that the collector has proved an extent unreferenced, and deletes it. It needs
+// no block, so a full drive can store it. It has a name of its own, because a shard file can also become empty through damage.
 
 var (
 	writeTombstoneMethod  = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](423, "drive.ReplaceWithTombstone", rpc.StorageNodes)
 	deleteTombstoneMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](424, "drive.DeleteTombstone", rpc.StorageNodes)
+	createTombstoneMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](429, "drive.CreateTombstone", rpc.StorageNodes)
 )
 
 // tombstoneSuffix is short enough for a tombstone to fit the directory entry of a shard file in ext4.
@@ -43,6 +44,12 @@ func (c *Client) ReplaceWithTombstone(ctx context.Context, shard Shard) error {
 	return annotateError(shard, err)
 }
 
+// CreateTombstone is ReplaceWithTombstone that keeps the shard file. It needs release.EarlyTombstones.
+func (c *Client) CreateTombstone(ctx context.Context, shard Shard) error {
+	_, err := createTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newShardRequest(ClassClient, shard, 0, 0))
+	return annotateError(shard, err)
+}
+
 // DeleteTombstone succeeds if the drive has no tombstone of extentID.
 func (c *Client) DeleteTombstone(ctx context.Context, address Address, extentID uint64) error {
 	shard := Shard{Address: address, ExtentID: extentID}
@@ -53,6 +60,9 @@ func (c *Client) DeleteTombstone(ctx context.Context, address Address, extentID 
 func (s *Service) registerTombstoneHandlers() {
 	handleShardMethod(s, writeTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.replaceWithTombstone(call.key)
+	})
+	handleShardMethod(s, createTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.createTombstone(call.key)
 	})
 	handleShardMethod(s, deleteTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.deleteTombstone(call.key)

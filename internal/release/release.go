@@ -69,6 +69,9 @@ const FinalTimes = Release050
 // ExtentTombstones adds the files that record the deletion of an extent to which the recovery point may refer.
 const ExtentTombstones = Release050
 
+// EarlyTombstones adds the method drive.CreateTombstone.
+const EarlyTombstones = Release060
+
 // DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.
 const DownEpochs = Release050
 

@@ -117,6 +117,9 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 		return err
 	}
 	c.config.Hook.Reach(PointBeforeDelete)
+	if err := c.createTombstones(ctx, quarantined); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	if err := c.Table.DeleteExtent(ctx, quarantined); err != nil {
@@ -136,18 +139,23 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	if needsTombstones(clusterMap, quarantined, state) {
 		deleteShard = func(shard drive.Shard) error { return c.config.Drives.ReplaceWithTombstone(ctx, shard) }
 	}
-	var deletions errgroup.Group
-	deleteFile := func(slot int, driveID uint64) {
+	return runOnShards(clusterMap, state.Group, extentID, deleteShard)
+}
+
+// runOnShards calls run concurrently for the shards of an extent on the online drives of group, and on the destination of its move.
+func runOnShards(clusterMap *cluster.Map, group *clusterpb.Group, extentID uint64, run func(drive.Shard) error) error {
+	var calls errgroup.Group
+	startCall := func(slot int, driveID uint64) {
 		if clusterMap.IsDriveOnline(driveID) {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
-			deletions.Go(func() error { return deleteShard(shard) })
+			calls.Go(func() error { return run(shard) })
 		}
 	}
-	for slot, driveID := range state.Group.DriveIds {
-		deleteFile(slot, driveID)
+	for slot, driveID := range group.DriveIds {
+		startCall(slot, driveID)
 	}
-	if move := state.Group.Move; move != nil {
-		deleteFile(int(move.Slot), move.DestinationDriveId)
+	if move := group.Move; move != nil {
+		startCall(int(move.Slot), move.DestinationDriveId)
 	}
-	return deletions.Wait()
+	return calls.Wait()
 }

@@ -17,7 +17,7 @@
 //  6. Every step is idempotent, so any number of nodes may collect the same extent.
 //  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every name referenced,
 //     or replaces the name table by one with only those. An unnamed record is encrypted, and its key is erased with its row.
-//  8. A tombstone is written only after the proof of 4, and the deletion of the row that rests on it.
+//  8. A tombstone is written only after the proof of 4. It precedes the deletion of the row, where the drive has space for it.
 //  9. An erased name keeps the proof of 2 only in the incarnation that made it. After a recovery, and
 //     without its name table, an extent needs the scan of the whole index, as if it could not be decoded.
 //

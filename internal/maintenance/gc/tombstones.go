@@ -1,8 +1,12 @@
 package gc
 
 import (
+	"context"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -11,4 +15,25 @@ import (
 func needsTombstones(clusterMap *cluster.Map, quarantined *clusterpb.Extent, state cluster.DeletionState) bool {
 	isUnarchived := state.UnarchivedSinceMs != 0 && quarantined.QuarantinedMs > state.UnarchivedSinceMs
 	return isUnarchived && quarantined.BlockCount > 0 && !cluster.IsRecoveryExtent(quarantined.Id) && clusterMap.Supports(release.ExtentTombstones)
+}
+
+// createTombstones precedes the deletion of the row of quarantined. After that nothing records the proof, so the sweep deletes
+// the files of a collector that has failed without tombstones.
+func (c *collector) createTombstones(ctx context.Context, quarantined *clusterpb.Extent) error {
+	clusterMap := c.Source.Map()
+	if cluster.IsRecoveryExtent(quarantined.Id) || !clusterMap.Supports(release.EarlyTombstones) {
+		return nil
+	}
+	state, err := c.readDeletionState(ctx, quarantined.Id)
+	if err != nil || !needsTombstones(clusterMap, quarantined, state) {
+		return err
+	}
+	if state.Extents[quarantined.Id].GetQuarantinedMs() != quarantined.QuarantinedMs { // The proof belongs to another quarantine.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	// A drive can lack the space until its shard file is deleted, and is asked again then.
+	_ = runOnShards(clusterMap, state.Group, quarantined.Id, func(shard drive.Shard) error { return c.config.Drives.CreateTombstone(ctx, shard) })
+	return nil
 }

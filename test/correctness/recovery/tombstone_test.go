@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,8 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
@@ -217,5 +221,73 @@ func TestNoTombstoneIsWrittenBelowItsClusterVersion(t *testing.T) {
 		if count := countTombstones(f, extentID); count > 0 {
 			t.Errorf("%d drives have a tombstone, expected none", count)
 		}
+	})
+}
+
+// The collector stops for good between the deletions of the row and of the files, so the sweep deletes those.
+func TestRecoveryAfterTheCrashOfACollectorLeavesNoDanglingKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isArmed atomic.Bool
+		collectors := make(chan int, 1)
+		options := makeFastCollectionOptions()
+		options.Hook = func(ctx context.Context, nodeIndex int, point fault.Point) {
+			if point == gc.PointAfterDelete && isArmed.Swap(false) {
+				collectors <- nodeIndex
+				<-ctx.Done()
+			}
+		}
+		f := fixture.New(t, options)
+		kept, deleted := f.PutObjects(1, "kept", 1), f.PutObjects(0, "photo", 1)
+		extentID := f.GetExtentID(deleted[0])
+		time.Sleep(fixture.MaxLostWrites)
+		f.FailRecoveryExtentWrites()
+		f.SetDrivesFull(true)
+		time.Sleep(time.Minute) // The unused extents are deleted.
+		isArmed.Store(true)
+		f.DeleteKeys(deleted)
+		collector := <-collectors
+		f.Crash(collector)
+		f.Start(collector)
+		f.FreeExtentsOfFullCluster(extentID)
+		f.RequireReportedKeys(f.CrashAndRecover(), deleted, nil)
+		f.RequireKeys(0, kept, deleted)
+	})
+}
+
+// The log lacks the deletions, and what allowed them. A version under a compliance retention that applies cannot have been deleted.
+func TestRecoveryOfAFullClusterRemovesVersionsThatWereLocked(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, makeFastCollectionOptions())
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.RequireSuccess(http.MethodPut, "?object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+		const mode, until = "X-Amz-Object-Lock-Mode", "X-Amz-Object-Lock-Retain-Until-Date"
+		formatDate := func(period time.Duration) string { return time.Now().Add(period).UTC().Format(time.RFC3339) }
+		putVersion := func(key string, headers ...string) object.Address {
+			versionID := f.RequireSuccess(http.MethodPut, key, "content", headers...).Header.Get("X-Amz-Version-Id")
+			return object.Address{BucketID: f.BucketID, Key: key, VersionID: versionID}
+		}
+		addresses := []object.Address{
+			putVersion("bypassed", mode, "GOVERNANCE", until, formatDate(time.Hour)),
+			putVersion("ended", mode, "COMPLIANCE", until, formatDate(20*time.Second)),
+			putVersion("held", "X-Amz-Object-Lock-Legal-Hold", "ON"),
+		}
+		extentIDs := []uint64{f.GetExtentID("bypassed"), f.GetExtentID("ended"), f.GetExtentID("held")}
+		time.Sleep(fixture.MaxLostWrites)
+		putVersion("retained", mode, "COMPLIANCE", until, formatDate(time.Hour))
+		retainedExtentID := f.GetExtentID("retained")
+		time.Sleep(fixture.MaxLostWrites)
+		f.FailRecoveryExtentWrites()
+		time.Sleep(fixture.MaxLostWrites)
+		fixture.RequireNoError(t, f.Node(0).Store.SetLegalHold(t.Context(), addresses[2], false))
+		for _, address := range addresses {
+			fixture.RequireNoError(t, f.Node(0).Store.Delete(t.Context(), address, object.Conditions{BypassesGovernance: true}))
+		}
+		f.FreeExtentsOfFullCluster(extentIDs...)
+		for slot := range erasure.AllSlots(12).All() {
+			fixture.RequireNoError(t, f.Node(0).Drives.ReplaceWithTombstone(t.Context(), drive.LocateShard(f.Node(0).Control.Map(), retainedExtentID, slot)))
+		}
+		f.RequireReportedKeys(f.CrashAndRecover(), []string{"bypassed", "ended", "held"}, []string{"retained"})
 	})
 }
