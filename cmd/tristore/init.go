@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/pki"
 )
 
 const defaultConfigPath = "/etc/tristore/cluster.toml"
@@ -27,7 +29,7 @@ certificates.`,
 				return err
 			}
 			_, err = os.Stat(cluster.RootKeyPath())
-			isNewCluster := err != nil
+			isNewCluster, hadAuthority := err != nil, pki.HasCertificate(cluster.SecurityDirectory, pki.AuthorityName)
 			issuedNames, err := cluster.InitializeSecurity()
 			if err != nil {
 				return err
@@ -49,6 +51,8 @@ Keep ca.key and admin.key off the nodes. Then run on each node:
 			notice := "The existing keys and certificates are unchanged."
 			if isNewCluster {
 				notice = "A new cluster forms if its data drives are mount points. Otherwise a control node may ask in its log\nfor a file that permits the creation."
+			} else if !hadAuthority {
+				notice = "The authority is new, so every node needs the new ca.crt and its new certificate.\nThe root key and the master key are unchanged."
 			}
 			fmt.Fprintf(command.OutOrStdout(), "\n%s\n", notice)
 			if _, err := os.Stat(cluster.MasterKeyPath()); err == nil {
@@ -57,6 +61,6 @@ Keep ca.key and admin.key off the nodes. Then run on each node:
 			return nil
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", defaultConfigPath, "cluster file")
+	command.Flags().StringVar(&configPath, "config", cmp.Or(os.Getenv("TRISTORE_CONFIG"), defaultConfigPath), "cluster `file` ($TRISTORE_CONFIG)")
 	return command
 }

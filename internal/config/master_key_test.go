@@ -5,7 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/tristore/tristore/internal/pki"
 )
 
 func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
@@ -25,12 +28,25 @@ func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	initializeWithout("admin.crt", "root-key.json")
+	initializeWithout("admin.crt", "ca.crt", "ca.key", "root-key.json")
 	if actual, err := cluster.LoadMasterKey(); err != nil || actual.ID() != expected.ID() {
 		t.Fatalf("master key %v was replaced, error %v", expected.ID(), err)
 	}
 	initializeWithout("master-key.json")
 	if _, err := cluster.LoadMasterKey(); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("in an existing cluster, LoadMasterKey gave error %v, expected fs.ErrNotExist", err)
+	}
+}
+
+func TestRestoredAuthorityGetsNoNewKeys(t *testing.T) {
+	cluster := &Cluster{SecurityDirectory: t.TempDir()}
+	if _, err := pki.OpenAuthority(cluster.SecurityDirectory); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := cluster.InitializeSecurity(); err == nil || !strings.Contains(err.Error(), "root-key.json is missing") {
+		t.Errorf("the error is %v, expected one that names root-key.json", err)
+	}
+	if _, err := cluster.LoadMasterKey(); !errors.Is(err, fs.ErrNotExist) || cluster.GetCreationPermit().IsValid() {
+		t.Errorf("LoadMasterKey gave error %v, expected neither a master key nor a creation permit", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/tristore/tristore/internal/pki"
@@ -58,28 +59,13 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	if err := c.checkCertifiedSites(); err != nil {
 		return nil, err
 	}
-	authority, err := pki.OpenAuthority(c.SecurityDirectory)
+	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
+		err = c.writeNewClusterKeys()
+	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
-		if pki.HasCertificate(c.SecurityDirectory, pki.AdminName) { // It is issued after the root key.
-			return nil, fmt.Errorf("%s is missing: copy it from a node with the control role", c.RootKeyPath())
-		}
-		if err := c.checkInitialSettings(); err != nil {
-			return nil, err
-		}
-		if err := c.GetCreationPermit().Issue(); err != nil {
-			return nil, err
-		}
-		// Only a new cluster gets one. An existing cluster may have one elsewhere, and a new file would overwrite the copies on its nodes.
-		if _, err := c.LoadMasterKey(); errors.Is(err, fs.ErrNotExist) {
-			if _, err := c.GenerateMasterKey(nil); err != nil {
-				return nil, err
-			}
-		}
-		err = c.writeInitialKeys()
-	}
+	authority, err := pki.OpenAuthority(c.SecurityDirectory)
 	issue := func(name string, nodeID uint32, site string, roles []string, hosts ...string) {
 		if err != nil {
 			return
@@ -98,6 +84,29 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 		issue(node.Name, node.ID(), node.Site, roles, node.AdminHost())
 	}
 	return issuedNames, err
+}
+
+// writeNewClusterKeys precedes the creation of the authority, so a directory with one belongs to an existing cluster.
+// A new master key would overwrite the copies on that cluster's nodes.
+func (c *Cluster) writeNewClusterKeys() error {
+	if pki.HasCertificate(c.SecurityDirectory, pki.AuthorityName) || pki.HasCertificate(c.SecurityDirectory, pki.AdminName) {
+		return fmt.Errorf("%s is missing: copy it and master-key.json from a node with the control role", c.RootKeyPath())
+	}
+	if err := c.checkInitialSettings(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.SecurityDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := c.GetCreationPermit().Issue(); err != nil {
+		return err
+	}
+	if _, err := c.LoadMasterKey(); errors.Is(err, fs.ErrNotExist) {
+		if _, err := c.GenerateMasterKey(nil); err != nil {
+			return err
+		}
+	}
+	return c.writeInitialKeys()
 }
 
 // checkCertifiedSites refuses a file that renames a site or moves a node to another one.
