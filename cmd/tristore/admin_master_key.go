@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,8 +42,15 @@ func generateMasterKey(command *cobra.Command, flags *adminFlags, isRotation boo
 		return err
 	}
 	// Otherwise the successor could never become active, and would overwrite the nodes' copies of the active key.
-	if _, err := checkActiveKey(command, flags, predecessor); err != nil {
+	_, lostKeys, err := checkActiveKey(command, flags, predecessor)
+	if err != nil {
 		return err
+	}
+	for _, lost := range lostKeys {
+		if lost.HolderName != "" && checkKeyID(predecessor, lost.ID) != nil {
+			return fmt.Errorf("%s still has master key %s, which a recovery has given up, and a new file would overwrite it; "+
+				"copy master-key.json from that node to this machine, and to every gateway and control node", lost.HolderName, lost.ID)
+		}
 	}
 	path := cluster.MasterKeyPath()
 	switch {
@@ -79,7 +87,7 @@ func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) err
 	if err != nil {
 		return err
 	}
-	activeID, err := checkActiveKey(command, flags, key)
+	activeID, lostKeys, err := checkActiveKey(command, flags, key)
 	switch {
 	case err != nil:
 		return err
@@ -88,6 +96,11 @@ func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) err
 	}
 	if pendingID := findNewestLocalKey(flags.configPath, activeID); key.CheckKey(pendingID) != nil {
 		return fmt.Errorf("%s lacks master key %v, which a rotation has written and which is not active yet; back up the new master-key.json", path, pendingID)
+	}
+	for _, lost := range lostKeys {
+		if checkKeyID(key, lost.ID) != nil {
+			return fmt.Errorf("%s holds the active master key %v, but decrypts no object of master key %s, which a recovery has given up", path, activeID, lost.ID)
+		}
 	}
 	if flags.printJSON {
 		return writeJSON(command.OutOrStdout(), map[string]string{"id": key.ID().String(), "active_id": activeID.String()})
@@ -113,27 +126,37 @@ func findNewestLocalKey(configPath string, activeID encryption.KeyID) encryption
 	return local.ID()
 }
 
-// checkActiveKey returns the ID of the active master key, or zero if there is none. It fails unless file holds that key.
-func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.MasterKey) (activeID encryption.KeyID, err error) {
+// checkActiveKey returns the ID of the active master key, or zero if there is none, and the lost keys. It fails unless file holds the active one.
+func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.MasterKey) (activeID encryption.KeyID, lostKeys []adminapi.LostMasterKey, err error) {
 	client, err := flags.connect()
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	status, err := adminapi.GetStatus.Call(command.Context(), client, adminapi.Empty{})
 	switch {
 	case err != nil:
-		return 0, err
+		return 0, nil, err
 	case !status.Control.Reachable:
-		return 0, errors.New("control has no leader, so the active master key is unknown")
+		return 0, nil, errors.New("control has no leader, so the active master key is unknown")
 	case status.Recovery.MasterKeyID == "":
-		return 0, nil
+		return 0, status.Recovery.LostMasterKeys, nil
 	}
-	id, err := strconv.ParseUint(status.Recovery.MasterKeyID, 16, 64)
-	if err != nil {
-		return 0, err
+	if activeID, err = parseKeyID(status.Recovery.MasterKeyID); err != nil {
+		return 0, nil, err
 	}
-	if err := file.CheckKey(encryption.KeyID(id)); err != nil {
-		return 0, fmt.Errorf("%w; copy the file from a gateway or a control node", err)
+	if err := file.CheckKey(activeID); err != nil {
+		return 0, nil, fmt.Errorf("%w; copy the file from a gateway or a control node", err)
 	}
-	return encryption.KeyID(id), nil
+	return activeID, status.Recovery.LostMasterKeys, nil
+}
+
+func parseKeyID(text string) (encryption.KeyID, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	return encryption.KeyID(id), err
+}
+
+// checkKeyID fails unless file, which may be nil, holds the key whose ID is text.
+func checkKeyID(file *encryption.MasterKey, text string) error {
+	id, err := parseKeyID(text)
+	return cmp.Or(err, file.CheckKey(id))
 }

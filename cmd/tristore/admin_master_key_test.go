@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,7 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 )
 
-func TestVerifyRefusesABackupThatLacksThePendingMasterKey(t *testing.T) {
+func TestMasterKeyCommandsRefuseAFileThatLacksAPendingOrLostKey(t *testing.T) {
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -47,5 +48,15 @@ func TestVerifyRefusesABackupThatLacksThePendingMasterKey(t *testing.T) {
 	requireNoError(executeMasterKeyCommand("verify", cluster.MasterKeyPath()))
 	if err := executeMasterKeyCommand("verify", backupPath); err == nil || !strings.Contains(err.Error(), "rotation") {
 		t.Errorf("the verification of the earlier file returned %v, expected an error that names the rotation", err)
+	}
+
+	status.Recovery.LostMasterKeys = []adminapi.LostMasterKey{{ID: "00000000000000ab", HolderName: "gateway1"}}
+	if err := executeMasterKeyCommand("verify", cluster.MasterKeyPath()); !strings.Contains(fmt.Sprint(err), "no object of master key 00000000000000ab") {
+		t.Errorf("the verification beside a lost key returned %v, expected an error that names it", err)
+	}
+	status.Recovery.MasterKeyID = ""
+	requireNoError(os.Remove(cluster.MasterKeyPath()))
+	if err := executeMasterKeyCommand("create"); !strings.Contains(fmt.Sprint(err), "gateway1 still has") {
+		t.Errorf("the creation beside the last copy of a lost key returned %v, expected an error that names its node", err)
 	}
 }

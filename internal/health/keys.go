@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/release"
@@ -31,11 +32,9 @@ func (s *Snapshot) addKeyFindings(findings *findingList) {
 		}
 	}
 	pendingIDs = slices.Compact(slices.Sorted(slices.Values(pendingIDs)))
-	for _, key := range s.KeyRing.GetKeys() {
-		holdsKey := func(node *clusterpb.Node) bool {
-			return slices.Contains(s.heartbeats[node.Id].GetKeys().GetMasterKeyIds(), key.MasterKeyId)
-		}
-		findings.addIf(key.IsLost && !slices.ContainsFunc(holders, holdsKey), masterKeyLost, "master key %v", encryption.KeyID(key.MasterKeyId))
+	for _, key := range s.ListLostMasterKeys() {
+		findings.addIf(key.HolderName == "", masterKeyLost, "master key %s", key.ID)
+		findings.addIf(key.HolderName != "" && s.MasterKey == nil, masterKeyLost, "master key %s, of which %s has a copy", key.ID, key.HolderName)
 	}
 	for _, node := range holders {
 		problem := s.describeKeyProblem(node)
@@ -43,6 +42,23 @@ func (s *Snapshot) addKeyFindings(findings *findingList) {
 		id, isMissing := findMissingKey(pendingIDs, s.heartbeats[node.Id].GetKeys().GetMasterKeyIds())
 		findings.addIf(isMissing, masterKeyPending, "%s lacks key %v", node.Name, id)
 	}
+}
+
+// ListLostMasterKeys returns the master keys that a recovery has given up.
+func (s *Snapshot) ListLostMasterKeys() (lostKeys []adminapi.LostMasterKey) {
+	for _, key := range s.KeyRing.GetKeys() {
+		if !key.IsLost {
+			continue
+		}
+		lost := adminapi.LostMasterKey{ID: encryption.KeyID(key.MasterKeyId).String()}
+		for _, node := range s.ListKeyHolders() {
+			if slices.Contains(s.heartbeats[node.Id].GetKeys().GetMasterKeyIds(), key.MasterKeyId) {
+				lost.HolderName = node.Name
+			}
+		}
+		lostKeys = append(lostKeys, lost)
+	}
+	return slices.Compact(lostKeys)
 }
 
 // describeKeyProblem returns "" if the file of node holds the active master key.

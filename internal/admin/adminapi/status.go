@@ -43,6 +43,15 @@ type RecoveryStatus struct {
 	PointAgeSeconds float64 `json:"point_age_seconds"`
 	// MasterKeyID is that of the active master key, or empty.
 	MasterKeyID string `json:"master_key_id"`
+	// LostMasterKeys are those that a recovery has given up.
+	LostMasterKeys []LostMasterKey `json:"lost_master_keys,omitempty"`
+}
+
+// LostMasterKey is a master key under which objects may be encrypted, and which a recovery could not find.
+type LostMasterKey struct {
+	ID string `json:"id"`
+	// HolderName is that of a node that has the key all the same, or empty.
+	HolderName string `json:"holder,omitempty"`
 }
 
 // VersionStatus is the progress of an upgrade.

@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
 
@@ -19,7 +21,7 @@ func TestGatewayEncryptsNothingUnderALostMasterKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := fixture.NewWithRoles(t, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.ControlRole, fixture.ControlRole, fixture.ControlRole)
 		voters := f.ListNodes()[9:]
-		f.PutObjects(0, "before", 1)
+		oldKey := f.PutObjects(0, "before", 1)[0]
 		time.Sleep(fixture.MaxLostWrites)
 		f.WipeIndexDisks(voters...)
 		f.WriteMasterKey(nil)
@@ -36,9 +38,21 @@ func TestGatewayEncryptsNothingUnderALostMasterKey(t *testing.T) {
 		if !errors.Is(err, flow.ErrMasterKeyWrong) {
 			t.Errorf("the PUT returned %v, expected ErrMasterKeyWrong", err)
 		}
+		requireReadable := func(expected bool) {
+			t.Helper()
+			location, err := fixture.CallAdmin(f, 0, adminapi.LocateObject, adminapi.ObjectRequest{Bucket: testcluster.Bucket, Key: oldKey, Verify: true})
+			if err != nil || location.Readable != expected {
+				t.Errorf("the verification returned the problems %q and the error %v, expected readable: %t", location.Problems, err, expected)
+			}
+		}
+		f.Kill(f.ListNodes()[:9]...)
+		f.Start(f.ListNodes()[:9]...)
+		time.Sleep(3 * keyReportDelay)
+		requireReadable(false)
 
 		f.WriteMasterKey(f.GetMasterKey()) // A copy is found.
 		waitForNewestWriteKey(f, 0)
+		requireReadable(true)
 		f.RequireKeys(1, f.PutObjects(0, "after", 1), nil)
 	})
 }
