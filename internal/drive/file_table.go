@@ -7,14 +7,16 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivepb"
 )
 
 const (
-	// Each listing reads the lengths of recheckedFileCount known files again, in rotation, to find those that were changed
-	// outside this process. A group with fewer files is thus read completely, and so is one in which a recheck finds a change.
+	// Each listing reads the lengths of all known files again, in batches of recheckedFileCount, to find those that were changed
+	// outside this process. A disk that seeks for each inode starts no batch after recheckTimeout, and continues in the next listing.
 	recheckedFileCount = 256
+	recheckTimeout     = 2 * time.Second
 	// Beyond maxUnscheduledFileCount unknown lengths, a listing waits for the scheduler before each batch of scheduledFileCount.
 	maxUnscheduledFileCount = 256
 	scheduledFileCount      = 16
@@ -132,10 +134,19 @@ func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExt
 }
 
 // recheckLengths forgets all lengths of table if a file has changed outside this process, because such a fault rarely affects one file.
-// The files of one listing are spread over the table, so that it meets any long run of changed ones.
 func (d *drive) recheckLengths(table *fileTable) error {
-	stride := max((len(table.entries)+recheckedFileCount-1)/recheckedFileCount, 1)
-	table.recheckIndex = (table.recheckIndex + 1) % stride
+	batchCount, startTime := max((len(table.entries)+recheckedFileCount-1)/recheckedFileCount, 1), time.Now()
+	for range batchCount {
+		table.recheckIndex = (table.recheckIndex + 1) % batchCount
+		if err := d.recheckBatch(table, batchCount); err != nil || time.Since(startTime) >= recheckTimeout {
+			return err
+		}
+	}
+	return nil
+}
+
+// recheckBatch takes files that are spread over the table, so that it meets any long run of changed ones.
+func (d *drive) recheckBatch(table *fileTable, stride int) error {
 	for index := table.recheckIndex; index < len(table.entries); index += stride {
 		entry := &table.entries[index]
 		knownCount := entry.blockCount

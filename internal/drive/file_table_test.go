@@ -42,6 +42,23 @@ func setFileLength(t *testing.T, filesystem drivefs.FS, sequence uint64, blockCo
 	}
 }
 
+func TestEveryListingFindsOneTruncatedFileInALargeGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		drives := drivetest.NewCluster(t, 1, 3, 1)
+		node := drives.Nodes[0]
+		for sequence := range uint64(listedFileCount) {
+			setFileLength(t, node.Memory, sequence, 2)
+		}
+		for expectedCount := range 4 {
+			files, err := drives.Client.ListShardFiles(t.Context(), node.Address(), 1)
+			if count := len(slices.DeleteFunc(files, func(file drive.ShardFile) bool { return file.BlockCount == 2 })); err != nil || count != expectedCount {
+				t.Fatalf("the listing has %d short files and the error %v, expected %d", count, err, expectedCount)
+			}
+			setFileLength(t, node.Memory, uint64(1000*expectedCount+17), 0)
+		}
+	})
+}
+
 func TestListingOfALargeGroupReadsFewInodesAndFindsEveryChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		drives := drivetest.NewCluster(t, 1, 3, 1)
