@@ -62,9 +62,17 @@ func (s *Snapshot) describeMissingEvidence() findingKind {
 	for _, nodeID := range listWaitingNodes([]*Survey{&s.ControlSurvey, &s.IndexSurvey}, (*Survey).listStalledSets) {
 		names = append(names, s.Nodes[nodeID].GetName())
 	}
+	var rolledBackNames []string
+	for _, node := range s.Nodes {
+		if s.ControlSurvey.stores[node.Id].GetReport().GetIsRolledBack() || s.IndexSurvey.stores[node.Id].GetReport().GetIsRolledBack() {
+			rolledBackNames = append(rolledBackNames, node.Name)
+		}
+	}
 	kind := evidenceMissing
 	if len(names) > 0 {
 		kind.Remedy = adminapi.FormatAttestationRemedy(names)
+	} else if len(rolledBackNames) > 0 {
+		kind.Remedy = adminapi.FormatRollbackRemedy(rolledBackNames) + "."
 	}
 	return kind
 }

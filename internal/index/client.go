@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -34,6 +35,8 @@ type ClientConfig struct {
 	ReadMaxMeasuredMs func() int64
 	Registerer        prometheus.Registerer
 	FaultHook         fault.Hook
+	// Counters, if set, keeps the sync counters of the responses.
+	Counters *nodewitness.CounterTable
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
 }

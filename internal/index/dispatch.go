@@ -218,7 +218,7 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 	var failure *indexpb.Result
 	switch {
 	case err == nil && len(response.Results) == len(operations):
-		c.routes.update(response.Routes)
+		c.recordStoreState(response)
 		c.voidDamagedResults(operations, response.Results)
 	case !errors.Is(err, rpc.ErrNotSent):
 		failure = &indexpb.Result{Status: indexpb.Status_UNKNOWN}
@@ -256,6 +256,12 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		}
 	}
 	c.retryAfterBackoff(delayed, func(op *operation) int { return op.backoffCount - op.lookupCount })
+}
+
+// recordStoreState takes the parts of response, which may be nil, that belong to no operation. It precedes every result.
+func (c *Client) recordStoreState(response *indexpb.Response) {
+	c.routes.update(response.GetRoutes())
+	c.config.Counters.RecordCounters(response.GetSyncCounters())
 }
 
 // endAttempt records result, and reports whether op needs another attempt.

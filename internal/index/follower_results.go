@@ -113,6 +113,7 @@ func (c *Client) handleFollowerResults(fencedIncarnation uint64, message *indexp
 	if fencedIncarnation < c.config.Source.Map().GetFencedIncarnation() || len(message.Results) != len(message.Sequences) {
 		return
 	}
+	c.config.Counters.RecordCounters(message.SyncCounters)
 	if monitor, found := c.monitors.Load(message.LeaderNodeId); found {
 		monitor.(*storeMonitor).completeMutations(message)
 	}

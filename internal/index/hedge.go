@@ -116,7 +116,7 @@ func (c *Client) sendHedge(nodeID uint32, op *operation) {
 	request := c.buildReadBatch(attempt)
 	request.AllowsFollower = true
 	indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, attemptTimeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
-		c.routes.update(response.GetRoutes())
+		c.recordStoreState(response)
 		if results := response.GetResults(); len(results) == 1 {
 			c.voidDamagedResults(attempt, results)
 			op.endHedge(results[0])

@@ -187,7 +187,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 	sendTime := time.Now()
 	c.sendPeeks(nodeID, takePeeks(operations...)...) // Both requests usually share a packet.
 	indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
-		c.routes.update(response.GetRoutes())
+		c.recordStoreState(response)
 		results := response.GetResults()
 		if len(results) != len(operations) {
 			results = slices.Repeat([]*indexpb.Result{{Status: indexpb.Status_UNKNOWN}}, len(operations))

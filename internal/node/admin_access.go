@@ -38,6 +38,9 @@ func (n *Node) refuseWithoutMap(w http.ResponseWriter) {
 	voterName := ""
 	if server := n.ControlServer(); server != nil && len(server.Host().ListReplicas()) > 0 {
 		voterName = n.self.Name
+		if server.Host().IsRolledBack() {
+			w.Header().Set(adminapi.RolledBackHeader, "true")
+		}
 	}
 	w.Header().Set(adminapi.WaitingVoterHeader, voterName)
 	http.Error(w, "the node has no cluster map yet; 'tristore admin health' names the remedy", http.StatusServiceUnavailable)

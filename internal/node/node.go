@@ -38,6 +38,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/repair"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/peerhealth"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
 	"github.com/tristore/tristore/internal/systembucket"
@@ -82,6 +83,7 @@ type Node struct {
 
 	waitingNodeSurveys singleflight.Group
 	storeWitness       *drive.StoreWitness
+	counters           *nodewitness.CounterTable
 	indexBackup        *backup.Service
 	controlBackup      *backup.Service
 	secretCipher       *backup.SecretCipher
@@ -116,6 +118,7 @@ func Start(cluster *config.Cluster, self *config.Node, environment Environment) 
 		n.faults = newFaultInjector(cluster, self, &n.environment)
 	}
 	n.storeWitness = &drive.StoreWitness{Directories: n.environment.Drives}
+	n.counters = n.newCounterTable()
 	if err := n.start(); err != nil {
 		n.Close()
 		return nil, err
@@ -192,7 +195,7 @@ func (n *Node) startClients() (err error) {
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, SiteNames: n.cluster.SiteNames(), Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, BootClock: n.environment.ReadBootClock, Logger: n.logger, Registerer: n.registry,
-		IsSiteSilent: n.peers.IsSiteSilent,
+		IsSiteSilent: n.peers.IsSiteSilent, Counters: n.counters,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -221,7 +224,7 @@ func (n *Node) startClients() (err error) {
 	n.Drives = drive.NewClient(n.Transport)
 	n.flowPolicy = n.newFlowPolicy()
 	n.Index = index.NewClient(index.ClientConfig{
-		Flow:      n.flowPolicy,
+		Flow: n.flowPolicy, Counters: n.counters,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
 		IsSiteSilent: n.peers.IsSiteSilent, FindTimeEpoch: n.Control.FindTimeEpoch, ReadMaxMeasuredMs: n.Control.ReadMaxMeasuredMs,
 	})

@@ -1,10 +1,9 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/nodewitness"
@@ -17,31 +16,40 @@ func (n *Node) serveWitness() {
 		resumptions = drive.ResumptionFiles{Directories: n.environment.Drives, NodeID: n.self.ID(), GetClusterID: n.identity.ClusterID}
 	}
 	nodewitness.Serve(n.Transport, resumptions)
+	n.counters.Serve(n.Transport)
 }
 
-// listWitnessNodes omits the nodes that are only gateways, which come and go, and the removed ones.
-// A spare is listed without the roles of its stores, so that it is preferred to a voter.
-func (n *Node) listWitnessNodes() (nodes []*clusterpb.Node) {
-	m := n.Control.Map()
-	if m.Version == 0 || !m.Supports(release.NodeWitnesses) {
-		return nil
+func (n *Node) newCounterTable() *nodewitness.CounterTable {
+	if !n.self.HasRole(config.RoleStorage) {
+		return nodewitness.NewCounterTable(nil)
 	}
-	voterIDs := slices.Clone(m.Header.ControlNodes)
-	for _, cell := range m.Cells {
-		voterIDs = append(voterIDs, cell.NodeIds...)
+	return nodewitness.NewCounterTable(n.storeWitness)
+}
+
+// witnessDirectory implements nodewitness.NodeDirectory.
+type witnessDirectory struct{ control *controlclient.Client }
+
+// ListNodes returns the nodes of the cluster file until there is a map, because control may be the store that asks.
+func (d witnessDirectory) ListNodes() (nodes []*clusterpb.Node) {
+	m := d.control.Map()
+	if m.Version == 0 {
+		return d.control.Config().Seeds
 	}
 	for _, node := range m.Nodes {
-		hasStore := node.Roles.GetIndex() || node.Roles.GetControl()
-		if !hasStore && !node.Roles.GetStorage() || node.State == clusterpb.Node_REMOVED {
-			continue
+		if node.State != clusterpb.Node_REMOVED && m.Supports(release.AsyncWitnesses) {
+			nodes = append(nodes, node)
 		}
-		if hasStore && !slices.Contains(voterIDs, node.Id) {
-			node = node.CloneVT()
-			node.Roles = &clusterpb.Roles{Storage: node.Roles.Storage}
-		}
-		nodes = append(nodes, node)
 	}
 	return nodes
+}
+
+func (d witnessDirectory) SupportsAsyncWitnesses() bool {
+	m := d.control.Map()
+	return m.Version != 0 && m.Supports(release.AsyncWitnesses)
+}
+
+func (n *Node) listWitnessNodes() []*clusterpb.Node {
+	return nodewitness.ListCandidates(n.Control.Map(), n.Control.Now().UnixMilli())
 }
 
 func (n *Node) keepsWitnesses() bool { return n.Control.Map().Settings().GetPermanentWitnesses() }

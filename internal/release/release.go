@@ -143,6 +143,10 @@ const Feeds = Release050
 // and permanent_witnesses.
 const NodeWitnesses = Release050
 
+// AsyncWitnesses adds the sync counters in the responses of the index and of control, their publication by the method
+// witness.ExchangeCounters, and what a store's state records of both.
+const AsyncWitnesses = Release060
+
 // VoterReverts adds the record of the absent cell members whose replacements can still be reverted.
 const VoterReverts = Release050
 

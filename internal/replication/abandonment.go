@@ -67,6 +67,7 @@ func (w *witness) recordAbandonment() error {
 	e := &w.evidence
 	e.state.AbandonmentRunId = h.identity.RunId
 	e.state.IsRolledBackAfterAbandonment = false
+	e.state.HasLateRollback = false
 	e.needsSync = true // A queued write can hold the previous state.
 	return w.commitState()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication/liveness"
 	"github.com/tristore/tristore/internal/replication/logstore"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	// other machines, into every commit. Turn it on if voters fail together more often than storage nodes do, and each
 	// site has four machines without a vote. See journal/node-witnesses.md.
 	KeepsWitnesses func() bool
+	// AsyncWitnesses, if set, lists the nodes that keep the store's counters off the commit path.
+	AsyncWitnesses nodewitness.NodeDirectory
 
 	// OnReplicaChange, if set, is called when a local replica is loaded or created, and when its
 	// descriptor, leader or state machine changes. Calls are serial and must not block; those for

@@ -23,7 +23,7 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 // Except for its atomic and constant fields, it belongs to the event loop. See journal/rollback-evidence.md.
 //
 // Every log sync increments the store's sync counter with the same write, and an idle store syncs once a
-// second. Witnesses, which are the store's peers and the node's data drives, remember the last value
+// second. Witnesses, which are the store's peers, the node's data drives and other nodes, remember the last value
 // that was durable. Each run counts in a row of its own, so a restored store cannot reach a witnessed
 // counter by running again, and a witness keeps a counter of an earlier run until the store releases it.
 //
@@ -79,6 +79,12 @@ const (
 // that the store was not rolled back before this run.
 func (h *Host) IsStoreProved() bool { return h.witness.evidence.isProved.Load() }
 
+// IsRolledBack reports whether a witness has contradicted the store, which has not caught up since.
+func (h *Host) IsRolledBack() bool {
+	isRolledBack, _ := callOnLoop(h, func() (bool, error) { return h.witness.evidence.state.IsRolledBack, nil })
+	return isRolledBack
+}
+
 func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
 
 // startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
@@ -103,6 +109,7 @@ func (w *witness) startRun() error {
 	e.isProved.Store(isNewStore)
 	h.pins.pinSets = newWitnessPins(e.state.PinnedWitnesses)
 	h.nodeWitnesses.startRun()
+	h.asyncWitnesses.startRun()
 	return w.syncWithCounter()
 }
 
@@ -208,7 +215,7 @@ func (w *witness) evaluateEvidence() {
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && w.canBeProved():
+	case !e.isProved.Load() && w.canBeProvedByVoters():
 		e.isProved.Store(h.pins.isProvedByPinnedWitnesses() || w.isProvedInEveryGroup())
 	}
 }
@@ -218,6 +225,11 @@ func (w *witness) canBeProved() bool {
 	return !w.evidence.state.IsRolledBack && (w.evidence.hasCheckedDrives || w.host.tickCount > driveTimeoutTicks)
 }
 
+// canBeProvedByVoters also requires the survey of the other nodes, because the voters may all have been restored.
+func (w *witness) canBeProvedByVoters() bool {
+	return w.canBeProved() && w.host.asyncWitnesses.IsSurveyComplete()
+}
+
 func (w *witness) isProvedInEveryGroup() bool {
 	replicas := w.host.replicaTable.ordered
 	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *replica) bool { return !r.isProvedByAllSites() })
@@ -225,7 +237,7 @@ func (w *witness) isProvedInEveryGroup() bool {
 
 // isProved reports whether the store has lost no commit of r's group, although it may be unproved for others.
 func (r *replica) isProved() bool {
-	return r.host.IsStoreProved() || r.host.witness.canBeProved() && r.isProvedByAllSites()
+	return r.host.IsStoreProved() || r.host.witness.canBeProvedByVoters() && r.isProvedByAllSites()
 }
 
 // isProvedByAllSites reports whether the other voters of r prove the store for r's group. They do not prove it
@@ -324,5 +336,6 @@ func (w *witness) tickEvidence() {
 	w.recordAbsentPeers()
 	w.host.pins.updatePins()
 	w.host.nodeWitnesses.updateDemand()
+	w.host.asyncWitnesses.handleTick()
 	w.syncEvidence()
 }

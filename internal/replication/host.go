@@ -69,21 +69,22 @@ type Host struct {
 
 	loopState
 
-	applyPool     applyPool
-	checks        checkScheduler
-	sender        envelopeSender
-	loop          eventLoop
-	failover      failoverDetector
-	logWriter     logWriter
-	router        messageRouter
-	peerTable     peerTable
-	receiver      snapshotReceiver
-	snapshots     snapshotSender
-	witness       witness
-	nodeWitnesses nodeWitnesses
-	pins          pinManager
-	resumption    resumptionDetector
-	groups        groupLoader
+	applyPool      applyPool
+	checks         checkScheduler
+	sender         envelopeSender
+	loop           eventLoop
+	failover       failoverDetector
+	logWriter      logWriter
+	router         messageRouter
+	peerTable      peerTable
+	receiver       snapshotReceiver
+	snapshots      snapshotSender
+	witness        witness
+	nodeWitnesses  nodeWitnesses
+	asyncWitnesses asyncWitnesses
+	pins           pinManager
+	resumption     resumptionDetector
+	groups         groupLoader
 }
 
 // Open opens or creates the store, loads its replicas and starts serving peers.
@@ -126,6 +127,7 @@ func Open(config Config) (*Host, error) {
 	h.goroutines.Go(h.logWriter.monitorSyncs)
 	h.goroutines.Go(h.witness.checkDriveCounters)
 	h.goroutines.Go(func() { h.nodeWitnesses.Run(h.ctx) })
+	h.goroutines.Go(func() { h.asyncWitnesses.Run(h.ctx) })
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.goroutines.Go(func() {
@@ -155,6 +157,7 @@ func (h *Host) connectComponents() {
 	h.witness = witness{host: h}
 	h.pins = pinManager{host: h}
 	h.nodeWitnesses = nodeWitnesses{host: h}
+	h.asyncWitnesses.host = h
 	h.resumption = resumptionDetector{host: h, disclosures: map[uint32]proof.Disclosure{}}
 	h.groups = groupLoader{host: h}
 }

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// With outageVoterCount absent voters in a group, its stores use registers. With fewer, two can restart and leave five.
-	outageVoterCount = 3
 	// With bareQuorumVoterCount absent voters, a clean stop writes a stop record. With fewer, the voters that
 	// remain are more than a site and a machine without any one of them.
 	bareQuorumVoterCount = 4
@@ -87,7 +85,7 @@ func (r *replica) countVoters(matches func(*pb.Replica) bool) int {
 }
 
 func (r *replica) isInOutage() bool {
-	return r.may(canRespond) && r.countVoters(func(member *pb.Replica) bool { return !r.isMemberWitnessing(member) }) >= outageVoterCount
+	return r.may(canRespond) && r.countVoters(func(member *pb.Replica) bool { return !r.isMemberWitnessing(member) }) >= nodewitness.OutageVoterCount
 }
 
 // isUnconfirmedVoter reports whether r may have forgotten a vote or an entry that its group has counted.

@@ -158,6 +158,7 @@ func (t *peerTable) expirePeers() {
 			expiredPeers = append(expiredPeers, p)
 		case p.IsObsolete(h.tickCount) && !p.hasOutput:
 			delete(t.peers, nodeID)
+			h.asyncWitnesses.counters.deletePeerCounter(nodeID)
 		}
 	}
 	for _, p := range expiredPeers {

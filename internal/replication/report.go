@@ -36,7 +36,7 @@ func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
 	}
 	return &pb.StoreReport{
 		StoreId: h.StoreID(), IsSpaceLow: h.IsSpaceLow(), IsRolledBack: isRolledBack,
-		ReplicaSets: aggregateReplicaSets(replicas, request), Unready: listUnreadyReplicas(replicas),
+		ReplicaSets: aggregateReplicaSets(replicas, request), Unready: listUnreadyReplicas(replicas), WitnessSets: h.nodeWitnesses.ListSets(),
 	}, nil
 }
 

@@ -124,6 +124,7 @@ func (v *voter) applyConfirmation(confirmation *pb.Confirmation) {
 // when only a bare majority of a group survives and this store has restarted. A false assurance can
 // lose committed writes, so it is refused for a store that a witness has contradicted.
 func (h *Host) AttestStore() (int, error) {
+	h.asyncWitnesses.WaitForFirstRound(h.ctx)
 	return callOnLoop(h, func() (attestedCount int, err error) {
 		if err := h.witness.attestEvidence(); err != nil {
 			return 0, err

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
 	"github.com/tristore/tristore/internal/replication/logstore"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -22,13 +23,8 @@ const (
 	driveTimeoutTicks = 50
 )
 
-// DriveWitness keeps a small record for each store on the node's other drives. Its methods may block.
-type DriveWitness interface {
-	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID.
-	ReadRecords(storeID uint64, visit func(record []byte))
-	// WriteRecord replaces the record of storeID on at least one working drive, if there is one.
-	WriteRecord(storeID uint64, record []byte)
-}
+// DriveWitness keeps a small record for each store on the node's other drives.
+type DriveWitness = nodewitness.DriveRecords
 
 // witnessState is what a store remembers for its peers, and what it has yet to write. See evidence.
 type witnessState struct {
@@ -51,6 +47,7 @@ type peerEvidence struct {
 	isCurrent              bool
 	isIntact               bool
 	hasServedAfterRollback bool
+	hasLateRollback        bool
 	// isChecked is set once the peer has reported which counter of this store it remembers. That is of witnessedRunID.
 	isChecked          bool
 	witnessedRunID     uint64
@@ -93,6 +90,7 @@ func (w *witness) makeEvidenceMessage(p *peer) *pb.Evidence {
 		ReleasesCounter:        p.isChecked && !e.state.IsRolledBack,
 		ReleasedRunId:          p.witnessedRunID,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
+		HasLateRollback:        e.state.HasLateRollback,
 		IsCurrent:              e.isCurrent() && !w.isStoreAbandoned(), // A peer counts on a current store for an election.
 		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
 	}
@@ -102,6 +100,7 @@ func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
 	h := w.host
 	e := &w.evidence
 	p.isCurrent = message.GetIsCurrent()
+	p.hasLateRollback = message.GetHasLateRollback()
 	if message.GetRecipientRunId() != h.identity.RunId {
 		return // the peer may have yet to receive the last counter of this store's previous run
 	}
@@ -136,7 +135,7 @@ func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
 	knownRunID := e.peerCounters[p.storeID].GetRunId()
 	isReleased := message.ReleasesCounter && (message.ReleasedRunId == knownRunID || message.ReleasedRunId == 0)
 	if isReleased && !isRetained && knownRunID != p.runID {
-		w.rememberCounter(message.Counter)
+		w.rememberCounter(p, message.Counter)
 		e.needsSync = true
 	}
 }
@@ -146,11 +145,12 @@ func (w *witness) observeSyncCount(p *peer, syncCount uint64) {
 	if known := w.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
 		counter := known.CloneVT()
 		counter.SyncCount = syncCount
-		w.rememberCounter(counter)
+		w.rememberCounter(p, counter)
 	}
 }
 
-func (w *witness) rememberCounter(counter *pb.SyncCounter) {
+func (w *witness) rememberCounter(p *peer, counter *pb.SyncCounter) {
+	w.host.asyncWitnesses.counters.setPeerCounter(p.nodeID, counter)
 	w.evidence.peerCounters[counter.GetStoreId()] = counter
 	w.evidence.unwrittenCounters[counter.GetStoreId()] = counter
 }
@@ -202,6 +202,7 @@ func (r *replica) isMemberWitnessing(member *pb.Replica) bool {
 func (w *witness) cloneState() *pb.EvidenceState {
 	state := w.evidence.state.CloneVT()
 	w.host.nodeWitnesses.FillState(state)
+	state.AsyncWitnesses = w.host.asyncWitnesses.ListWitnesses()
 	return state
 }
 

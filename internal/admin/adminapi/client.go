@@ -114,7 +114,7 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte, resu
 	}
 	err = fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
 	if voterNames, hasNoMap := response.Header[WaitingVoterHeader]; hasNoMap {
-		err = &noMapError{error: err, voterName: voterNames[0]}
+		err = &noMapError{error: err, voterName: voterNames[0], isRolledBack: response.Header.Get(RolledBackHeader) != ""}
 	}
 	// The listener itself answers 503 while its node has no cluster map.
 	return response.StatusCode == http.StatusServiceUnavailable, err

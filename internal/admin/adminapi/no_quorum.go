@@ -17,6 +17,9 @@ import (
 // Its value is the node's name if it holds a replica of control, and is otherwise empty.
 const WaitingVoterHeader = "Tristore-Waiting-Voter"
 
+// RolledBackHeader accompanies WaitingVoterHeader if a witness has contradicted the node's control store.
+const RolledBackHeader = "Tristore-Rolled-Back"
+
 // WaitingNodesPath lists, as a JSON array, the names of the nodes whose attestation restores service. Only a node
 // without a cluster map serves it, and without credentials.
 const WaitingNodesPath = "/waiting-nodes"
@@ -32,7 +35,8 @@ var ErrNoQuorum = errors.New("control has no quorum")
 // noMapError is a response with WaitingVoterHeader.
 type noMapError struct {
 	error
-	voterName string
+	voterName    string
+	isRolledBack bool
 	// url is that of the listener.
 	url string
 }
@@ -43,13 +47,22 @@ func FormatAttestationRemedy(names []string) string {
 		"tristore admin attest " + strings.Join(slices.Sorted(slices.Values(names)), " ") + AttestationSuffix
 }
 
+// FormatRollbackRemedy returns the remedy for groups that wait because the named nodes were restored from copies.
+func FormatRollbackRemedy(names []string) string {
+	return "The index directories of " + strings.Join(slices.Sorted(slices.Values(names)), ", ") + " are older than other nodes remember them. " +
+		`Start the voters with the later writes, or see "A restored index directory" in docs/operations.md`
+}
+
 // findAttestationRemedy asks the voters at urls, until one names nodes. Those of release 0.4.0 name none.
-func (c *Client) findAttestationRemedy(ctx context.Context, urls []string) string {
+func (c *Client) findAttestationRemedy(ctx context.Context, urls []string, rolledBackNames []string) string {
 	for _, url := range urls {
 		names, err := c.listWaitingNodes(ctx, url)
 		if err == nil && len(names) > 0 {
 			return FormatAttestationRemedy(names)
 		}
+	}
+	if len(rolledBackNames) > 0 {
+		return FormatRollbackRemedy(rolledBackNames)
 	}
 	return "If no more can return and the quorum does not form, see 'tristore admin attest --help'"
 }
@@ -72,7 +85,7 @@ func (c *Client) listWaitingNodes(ctx context.Context, url string) (names []stri
 // summarizeFailures returns the error of a call that no listener served, with the least destructive remedy that can work.
 func (c *Client) summarizeFailures(ctx context.Context, failures []error) error {
 	const quorumSize = placement.VoterCount/2 + 1
-	var voterNames, voterURLs []string
+	var voterNames, voterURLs, rolledBackNames []string
 	otherCount := 0
 	for _, failure := range failures {
 		switch refusal, hasNoMap := errors.AsType[*noMapError](failure); {
@@ -81,6 +94,9 @@ func (c *Client) summarizeFailures(ctx context.Context, failures []error) error 
 		case refusal.voterName != "":
 			voterNames = append(voterNames, refusal.voterName)
 			voterURLs = append(voterURLs, refusal.url)
+			if refusal.isRolledBack {
+				rolledBackNames = append(rolledBackNames, refusal.voterName)
+			}
 		}
 	}
 	var remedy string
@@ -88,7 +104,9 @@ func (c *Client) summarizeFailures(ctx context.Context, failures []error) error 
 	case otherCount == len(failures):
 		return fmt.Errorf("none of %d admin listeners answered:\n%w", len(failures), errors.Join(failures...))
 	case len(voterNames) >= quorumSize:
-		remedy = c.findAttestationRemedy(ctx, voterURLs)
+		remedy = c.findAttestationRemedy(ctx, voterURLs, rolledBackNames)
+	case len(rolledBackNames) > 0:
+		remedy = FormatRollbackRemedy(rolledBackNames)
 	case len(failures) < placement.VoterCount:
 		remedy = "Ask every control node, without --endpoint, for a further remedy"
 	default:

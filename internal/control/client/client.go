@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	BootClock func() time.Duration
 	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
 	IsSiteSilent func(site int) bool
+	// Counters, if set, keeps the sync counters of the leader's responses.
+	Counters *nodewitness.CounterTable
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

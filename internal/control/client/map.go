@@ -181,6 +181,7 @@ func (c *Client) readCommittedMap() error {
 
 // acceptResponse applies the leader's update, or starts to fetch it from the peer that it names.
 func (c *Client) acceptResponse(response *controlpb.MapResponse) error {
+	c.config.Counters.RecordCounters(response.SyncCounters)
 	if response.Version <= c.Map().Version {
 		c.needsMapSource.Store(false)
 	}

@@ -8,6 +8,7 @@ package controlpb
 
 import (
 	clusterpb "github.com/tristore/tristore/internal/cluster/clusterpb"
+	replicationpb "github.com/tristore/tristore/internal/replication/replicationpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1664,13 +1665,14 @@ type MapResponse struct {
 	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
 	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
-	RepairIdle       bool    `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
-	ClusterTimeNs    int64   `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
-	TimeEpoch        uint64  `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                      // Of cluster_time_ns.
-	SiteTimesNs      []int64 `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
-	MeasuredTimeNs   int64   `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"`   // In the answer to a heartbeat: the measured time of cluster.ClockHistory, or zero.
-	RollbackExcluded bool    `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
-	RightsAgeNs      *int64  `protobuf:"varint,170,opt,name=rights_age_ns,json=rightsAgeNs,proto3,oneof" json:"rights_age_ns,omitempty"`       // In the answer to rights_only: the time since the sender's last check of its rights.
+	RepairIdle       bool                          `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	ClusterTimeNs    int64                         `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
+	TimeEpoch        uint64                        `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                      // Of cluster_time_ns.
+	SiteTimesNs      []int64                       `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
+	MeasuredTimeNs   int64                         `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"`   // In the answer to a heartbeat: the measured time of cluster.ClockHistory, or zero.
+	RollbackExcluded bool                          `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
+	RightsAgeNs      *int64                        `protobuf:"varint,170,opt,name=rights_age_ns,json=rightsAgeNs,proto3,oneof" json:"rights_age_ns,omitempty"`       // In the answer to rights_only: the time since the sender's last check of its rights.
+	SyncCounters     *replicationpb.SyncCounterSet `protobuf:"bytes,51,opt,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty"`              // The node keeps them as evidence of a restore. Needs release.AsyncWitnesses.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *MapResponse) GetRightsAgeNs() int64 {
 		return *x.RightsAgeNs
 	}
 	return 0
+}
+
+func (x *MapResponse) GetSyncCounters() *replicationpb.SyncCounterSet {
+	if x != nil {
+		return x.SyncCounters
+	}
+	return nil
 }
 
 // RewriteRequest renews the leases of a node's batch, or asks for a batch. It needs release.RewriteLeases.
@@ -2559,7 +2568,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb4\x06\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/replication/replicationpb/evidence.proto\"\xb4\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2716,7 +2725,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12(\n" +
 	"\x10needs_map_source\x18\x03 \x01(\bR\x0eneedsMapSource\x12 \n" +
 	"\vrights_only\x18\xaa\x01 \x01(\bR\n" +
-	"rightsOnly\"\xa4\x03\n" +
+	"rightsOnly\"\xef\x03\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2731,7 +2740,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rsite_times_ns\x18G \x03(\x10R\vsiteTimesNs\x12)\n" +
 	"\x10measured_time_ns\x18\x8c\x01 \x01(\x10R\x0emeasuredTimeNs\x12+\n" +
 	"\x11rollback_excluded\x182 \x01(\bR\x10rollbackExcluded\x12(\n" +
-	"\rrights_age_ns\x18\xaa\x01 \x01(\x03H\x00R\vrightsAgeNs\x88\x01\x01B\x10\n" +
+	"\rrights_age_ns\x18\xaa\x01 \x01(\x03H\x00R\vrightsAgeNs\x88\x01\x01\x12I\n" +
+	"\rsync_counters\x183 \x01(\v2$.tristore.replication.SyncCounterSetR\fsyncCountersB\x10\n" +
 	"\x0e_rights_age_ns\"\xa2\x01\n" +
 	"\x0eRewriteRequest\x12\x1d\n" +
 	"\n" +
@@ -2836,46 +2846,47 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
-	(Contradiction)(0),              // 0: tristore.control.Contradiction
-	(Result_Code)(0),                // 1: tristore.control.Result.Code
-	(OverdueWork_Kind)(0),           // 2: tristore.control.OverdueWork.Kind
-	(*Command)(nil),                 // 3: tristore.control.Command
-	(*Revocation)(nil),              // 4: tristore.control.Revocation
-	(*TimeRecord)(nil),              // 5: tristore.control.TimeRecord
-	(*ResetTimeRequest)(nil),        // 6: tristore.control.ResetTimeRequest
-	(*ResetTimeResponse)(nil),       // 7: tristore.control.ResetTimeResponse
-	(*Allocation)(nil),              // 8: tristore.control.Allocation
-	(*Renewal)(nil),                 // 9: tristore.control.Renewal
-	(*Hints)(nil),                   // 10: tristore.control.Hints
-	(*Damage)(nil),                  // 11: tristore.control.Damage
-	(*Result)(nil),                  // 12: tristore.control.Result
-	(*Counters)(nil),                // 13: tristore.control.Counters
-	(*NodeAddress)(nil),             // 14: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),      // 15: tristore.control.FindLeaderResponse
-	(*IndexSpace)(nil),              // 16: tristore.control.IndexSpace
-	(*HeartbeatRequest)(nil),        // 17: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 18: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 19: tristore.control.MapResponse
-	(*RewriteRequest)(nil),          // 20: tristore.control.RewriteRequest
-	(*RewriteLease)(nil),            // 21: tristore.control.RewriteLease
-	(*ExtentsRequest)(nil),          // 22: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 23: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 24: tristore.control.StatusRequest
-	(*Status)(nil),                  // 25: tristore.control.Status
-	(*OverdueWork)(nil),             // 26: tristore.control.OverdueWork
-	(*OpenEpochs)(nil),              // 27: tristore.control.OpenEpochs
-	(*PartialProgress)(nil),         // 28: tristore.control.PartialProgress
-	(*NodeStatus)(nil),              // 29: tristore.control.NodeStatus
-	(*KeyReport)(nil),               // 30: tristore.control.KeyReport
-	nil,                             // 31: tristore.control.Status.OpenEpochsEntry
-	(*clusterpb.MapUpdate)(nil),     // 32: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 33: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 34: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 35: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 36: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 37: tristore.cluster.ErasureReport
-	(clusterpb.RepackReason)(0),     // 38: tristore.cluster.RepackReason
-	(*clusterpb.GroupSummary)(nil),  // 39: tristore.cluster.GroupSummary
+	(Contradiction)(0),                   // 0: tristore.control.Contradiction
+	(Result_Code)(0),                     // 1: tristore.control.Result.Code
+	(OverdueWork_Kind)(0),                // 2: tristore.control.OverdueWork.Kind
+	(*Command)(nil),                      // 3: tristore.control.Command
+	(*Revocation)(nil),                   // 4: tristore.control.Revocation
+	(*TimeRecord)(nil),                   // 5: tristore.control.TimeRecord
+	(*ResetTimeRequest)(nil),             // 6: tristore.control.ResetTimeRequest
+	(*ResetTimeResponse)(nil),            // 7: tristore.control.ResetTimeResponse
+	(*Allocation)(nil),                   // 8: tristore.control.Allocation
+	(*Renewal)(nil),                      // 9: tristore.control.Renewal
+	(*Hints)(nil),                        // 10: tristore.control.Hints
+	(*Damage)(nil),                       // 11: tristore.control.Damage
+	(*Result)(nil),                       // 12: tristore.control.Result
+	(*Counters)(nil),                     // 13: tristore.control.Counters
+	(*NodeAddress)(nil),                  // 14: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),           // 15: tristore.control.FindLeaderResponse
+	(*IndexSpace)(nil),                   // 16: tristore.control.IndexSpace
+	(*HeartbeatRequest)(nil),             // 17: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),                   // 18: tristore.control.MapRequest
+	(*MapResponse)(nil),                  // 19: tristore.control.MapResponse
+	(*RewriteRequest)(nil),               // 20: tristore.control.RewriteRequest
+	(*RewriteLease)(nil),                 // 21: tristore.control.RewriteLease
+	(*ExtentsRequest)(nil),               // 22: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),              // 23: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),                // 24: tristore.control.StatusRequest
+	(*Status)(nil),                       // 25: tristore.control.Status
+	(*OverdueWork)(nil),                  // 26: tristore.control.OverdueWork
+	(*OpenEpochs)(nil),                   // 27: tristore.control.OpenEpochs
+	(*PartialProgress)(nil),              // 28: tristore.control.PartialProgress
+	(*NodeStatus)(nil),                   // 29: tristore.control.NodeStatus
+	(*KeyReport)(nil),                    // 30: tristore.control.KeyReport
+	nil,                                  // 31: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),          // 32: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),             // 33: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),        // 34: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),               // 35: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),        // 36: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil),      // 37: tristore.cluster.ErasureReport
+	(*replicationpb.SyncCounterSet)(nil), // 38: tristore.replication.SyncCounterSet
+	(clusterpb.RepackReason)(0),          // 39: tristore.cluster.RepackReason
+	(*clusterpb.GroupSummary)(nil),       // 40: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	32, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
@@ -2899,23 +2910,24 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	16, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
 	30, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
 	14, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	38, // 21: tristore.control.RewriteRequest.excluded_reasons:type_name -> tristore.cluster.RepackReason
-	33, // 22: tristore.control.RewriteLease.inputs:type_name -> tristore.cluster.Extent
-	38, // 23: tristore.control.RewriteLease.reason:type_name -> tristore.cluster.RepackReason
-	33, // 24: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	39, // 25: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	29, // 26: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	28, // 27: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	31, // 28: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
-	26, // 29: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
-	2,  // 30: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
-	17, // 31: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	27, // 32: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	38, // 21: tristore.control.MapResponse.sync_counters:type_name -> tristore.replication.SyncCounterSet
+	39, // 22: tristore.control.RewriteRequest.excluded_reasons:type_name -> tristore.cluster.RepackReason
+	33, // 23: tristore.control.RewriteLease.inputs:type_name -> tristore.cluster.Extent
+	39, // 24: tristore.control.RewriteLease.reason:type_name -> tristore.cluster.RepackReason
+	33, // 25: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	40, // 26: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	29, // 27: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	28, // 28: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	31, // 29: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	26, // 30: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
+	2,  // 31: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
+	17, // 32: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	27, // 33: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }

@@ -9,6 +9,7 @@ import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	clusterpb "github.com/tristore/tristore/internal/cluster/clusterpb"
+	replicationpb "github.com/tristore/tristore/internal/replication/replicationpb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -544,6 +545,7 @@ func (m *MapResponse) CloneVT() *MapResponse {
 	r.TimeEpoch = m.TimeEpoch
 	r.MeasuredTimeNs = m.MeasuredTimeNs
 	r.RollbackExcluded = m.RollbackExcluded
+	r.SyncCounters = m.SyncCounters.CloneVT()
 	if rhs := m.MapUpdate; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1764,6 +1766,9 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 		return false
 	}
 	if this.RollbackExcluded != that.RollbackExcluded {
+		return false
+	}
+	if !this.SyncCounters.EqualVT(that.SyncCounters) {
 		return false
 	}
 	if len(this.SiteTimesNs) != len(that.SiteTimesNs) {
@@ -3735,6 +3740,18 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if m.SyncCounters != nil {
+		size, err := m.SyncCounters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.RollbackExcluded {
 		i--
 		if m.RollbackExcluded {
@@ -5142,6 +5159,10 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.RollbackExcluded {
 		n += 3
+	}
+	if m.SyncCounters != nil {
+		l = m.SyncCounters.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SiteTimesNs) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SiteTimesNs)*8)) + len(m.SiteTimesNs)*8
@@ -8994,6 +9015,42 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RollbackExcluded = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncCounters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SyncCounters == nil {
+				m.SyncCounters = &replicationpb.SyncCounterSet{}
+			}
+			if err := m.SyncCounters.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 71:
 			if wireType == 1 {
 				var v int64

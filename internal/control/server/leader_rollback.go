@@ -20,7 +20,7 @@ const (
 )
 
 // checkForRollback returns control.ErrOutdated if the data drives hold an extent with a sequence number above lastSequence.
-// Voters without data drives are each other's only witnesses, so nothing else reveals that all were restored from copies.
+// Before release.AsyncWitnesses, nothing else reveals that voters without data drives were all restored from copies.
 // The later extents would be deleted as stray files, and writers would get their IDs again.
 //
 // Such a restore restarts every voter, so there is no check if this process has heard that a leader has passed it.

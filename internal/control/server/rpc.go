@@ -125,7 +125,7 @@ func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion ui
 	if update == nil {
 		return &controlpb.MapResponse{}, err
 	}
-	response := &controlpb.MapResponse{Version: m.Version}
+	response := &controlpb.MapResponse{Version: m.Version, SyncCounters: l.host.GetSyncCounters()}
 	if baseVersion == 0 && l.witnesses.isFirstMapWithheld(m, nodeID) {
 		return response, nil
 	}

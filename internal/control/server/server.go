@@ -23,6 +23,7 @@ import (
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/internal/worker"
@@ -53,11 +54,12 @@ type Config struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
-	// MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses and Observer are those of replication.Config.
+	// MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses, AsyncWitnesses and Observer are those of replication.Config.
 	MaxLogBytes      int
 	DriveWitness     replication.DriveWitness
 	ListWitnessNodes func() []*clusterpb.Node
 	KeepsWitnesses   func() bool
+	AsyncWitnesses   nodewitness.NodeDirectory
 	Observer         replication.ChangeObserver
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
@@ -150,6 +152,7 @@ func (s *Server) openHost() error {
 		DriveWitness:     s.config.DriveWitness,
 		ListWitnessNodes: s.config.ListWitnessNodes,
 		KeepsWitnesses:   s.config.KeepsWitnesses,
+		AsyncWitnesses:   s.config.AsyncWitnesses,
 		Observer:         s.config.Observer,
 		// No object request waits for control, and every node must register with a new leader.
 		DisablesEarlyFailover: true,

@@ -8,6 +8,7 @@ package indexpb
 
 import (
 	clusterpb "github.com/tristore/tristore/internal/cluster/clusterpb"
+	replicationpb "github.com/tristore/tristore/internal/replication/replicationpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1404,10 +1405,11 @@ func (x *ResultSubscription) GetFencedIncarnation() uint64 {
 
 // FollowerResults has the stored results of one command that a follower has applied.
 type FollowerResults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LeaderNodeId  uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Results       []*Result              `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"` // One per sequence.
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	LeaderNodeId  uint32                        `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	Sequences     []uint64                      `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Results       []*Result                     `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`                               // One per sequence.
+	SyncCounters  *replicationpb.SyncCounterSet `protobuf:"bytes,4,opt,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty"` // As in Response.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1461,13 @@ func (x *FollowerResults) GetSequences() []uint64 {
 func (x *FollowerResults) GetResults() []*Result {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *FollowerResults) GetSyncCounters() *replicationpb.SyncCounterSet {
+	if x != nil {
+		return x.SyncCounters
 	}
 	return nil
 }
@@ -2217,12 +2226,13 @@ func (x *KeyReferences) GetHistoryOmitted() bool {
 // Response has one result per mutation or read, and the store's routes for WRONG_OWNER results
 // and for the ranges in which a scan continues.
 type Response struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Results         []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
-	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, up to what its backlog can cause.
-	IsStoreSlow     bool                   `protobuf:"varint,33,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`             // For reads: the store is much slower than its peers, so a client should prefer them.
+	state           protoimpl.MessageState        `protogen:"open.v1"`
+	Results         []*Result                     `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Routes          []*Route                      `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Loads           []*RangeLoad                  `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
+	CommitLatencyUs uint32                        `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, up to what its backlog can cause.
+	IsStoreSlow     bool                          `protobuf:"varint,33,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`             // For reads: the store is much slower than its peers, so a client should prefer them.
+	SyncCounters    *replicationpb.SyncCounterSet `protobuf:"bytes,34,opt,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty"`             // The client keeps them as evidence of a restore. Needs release.AsyncWitnesses.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2290,6 +2300,13 @@ func (x *Response) GetIsStoreSlow() bool {
 		return x.IsStoreSlow
 	}
 	return false
+}
+
+func (x *Response) GetSyncCounters() *replicationpb.SyncCounterSet {
+	if x != nil {
+		return x.SyncCounters
+	}
+	return nil
 }
 
 // RangeLoad is advice for the admission control of gateways. A client may ignore it.
@@ -3061,7 +3078,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a#internal/index/indexpb/outbox.proto\x1a!internal/index/indexpb/rows.proto\"\xde\b\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a#internal/index/indexpb/outbox.proto\x1a!internal/index/indexpb/rows.proto\x1a1internal/replication/replicationpb/evidence.proto\"\xde\b\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -3196,11 +3213,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x12ResultSubscription\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1b\n" +
 	"\trange_ids\x18\x03 \x03(\x06R\brangeIds\x12-\n" +
-	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\x87\x01\n" +
+	"\x12fenced_incarnation\x18\x0f \x01(\x04R\x11fencedIncarnation\"\xd2\x01\n" +
 	"\x0fFollowerResults\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x120\n" +
-	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\"\xfe\x06\n" +
+	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\x12I\n" +
+	"\rsync_counters\x18\x04 \x01(\v2$.tristore.replication.SyncCounterSetR\fsyncCounters\"\xfe\x06\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -3292,13 +3310,14 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
 	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\x12'\n" +
-	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xec\x01\n" +
+	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xb7\x02\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
 	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\x12*\n" +
 	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\x12\"\n" +
-	"\ris_store_slow\x18! \x01(\bR\visStoreSlow\"\xcf\x01\n" +
+	"\ris_store_slow\x18! \x01(\bR\visStoreSlow\x12I\n" +
+	"\rsync_counters\x18\" \x01(\v2$.tristore.replication.SyncCounterSetR\fsyncCounters\"\xcf\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
 	"\x0elimit_delay_us\x18\x02 \x01(\rR\flimitDelayUs\x12E\n" +
@@ -3424,57 +3443,58 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
-	(Status)(0),                   // 0: tristore.index.Status
-	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
-	(Expiry_Action)(0),            // 2: tristore.index.Expiry.Action
-	(Read_Kind)(0),                // 3: tristore.index.Read.Kind
-	(RangeLoad_KeyPattern)(0),     // 4: tristore.index.RangeLoad.KeyPattern
-	(SplitRecord_Reason)(0),       // 5: tristore.index.SplitRecord.Reason
-	(*Mutation)(nil),              // 6: tristore.index.Mutation
-	(*Arguments)(nil),             // 7: tristore.index.Arguments
-	(*VersionSelector)(nil),       // 8: tristore.index.VersionSelector
-	(*Expiry)(nil),                // 9: tristore.index.Expiry
-	(*Relocation)(nil),            // 10: tristore.index.Relocation
-	(*ETag)(nil),                  // 11: tristore.index.ETag
-	(*ObjectVersion)(nil),         // 12: tristore.index.ObjectVersion
-	(*PartVersion)(nil),           // 13: tristore.index.PartVersion
-	(*WriterBatch)(nil),           // 14: tristore.index.WriterBatch
-	(*ResultSubscription)(nil),    // 15: tristore.index.ResultSubscription
-	(*FollowerResults)(nil),       // 16: tristore.index.FollowerResults
-	(*Read)(nil),                  // 17: tristore.index.Read
-	(*ReadBatch)(nil),             // 18: tristore.index.ReadBatch
-	(*Result)(nil),                // 19: tristore.index.Result
-	(*Details)(nil),               // 20: tristore.index.Details
-	(*ListedVersion)(nil),         // 21: tristore.index.ListedVersion
-	(*ListedUpload)(nil),          // 22: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 23: tristore.index.KeyReferences
-	(*Response)(nil),              // 24: tristore.index.Response
-	(*RangeLoad)(nil),             // 25: tristore.index.RangeLoad
-	(*Route)(nil),                 // 26: tristore.index.Route
-	(*LookupRequest)(nil),         // 27: tristore.index.LookupRequest
-	(*ListRangesRequest)(nil),     // 28: tristore.index.ListRangesRequest
-	(*RangeStatusList)(nil),       // 29: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 30: tristore.index.RangeStatus
-	(*HotPrefix)(nil),             // 31: tristore.index.HotPrefix
-	(*SplitRecord)(nil),           // 32: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 33: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 34: tristore.index.StoreLoad
-	nil,                           // 35: tristore.index.StoreLoad.LedLoadByCellEntry
-	(FeedEvent_Origin)(0),         // 36: tristore.index.FeedEvent.Origin
-	(*clusterpb.Locator)(nil),     // 37: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 38: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 39: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 40: tristore.index.BucketConfiguration
-	(*OutboxTrim)(nil),            // 41: tristore.index.OutboxTrim
-	(*ObjectLock)(nil),            // 42: tristore.index.ObjectLock
-	(*ClockReading)(nil),          // 43: tristore.index.ClockReading
-	(*OutboxQuery)(nil),           // 44: tristore.index.OutboxQuery
-	(*clusterpb.ExtentBytes)(nil), // 45: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 46: tristore.index.Upload
-	(*Part)(nil),                  // 47: tristore.index.Part
-	(*OutboxPage)(nil),            // 48: tristore.index.OutboxPage
-	(*PendingOutbox)(nil),         // 49: tristore.index.PendingOutbox
-	(*Object)(nil),                // 50: tristore.index.Object
+	(Status)(0),                          // 0: tristore.index.Status
+	(Mutation_Kind)(0),                   // 1: tristore.index.Mutation.Kind
+	(Expiry_Action)(0),                   // 2: tristore.index.Expiry.Action
+	(Read_Kind)(0),                       // 3: tristore.index.Read.Kind
+	(RangeLoad_KeyPattern)(0),            // 4: tristore.index.RangeLoad.KeyPattern
+	(SplitRecord_Reason)(0),              // 5: tristore.index.SplitRecord.Reason
+	(*Mutation)(nil),                     // 6: tristore.index.Mutation
+	(*Arguments)(nil),                    // 7: tristore.index.Arguments
+	(*VersionSelector)(nil),              // 8: tristore.index.VersionSelector
+	(*Expiry)(nil),                       // 9: tristore.index.Expiry
+	(*Relocation)(nil),                   // 10: tristore.index.Relocation
+	(*ETag)(nil),                         // 11: tristore.index.ETag
+	(*ObjectVersion)(nil),                // 12: tristore.index.ObjectVersion
+	(*PartVersion)(nil),                  // 13: tristore.index.PartVersion
+	(*WriterBatch)(nil),                  // 14: tristore.index.WriterBatch
+	(*ResultSubscription)(nil),           // 15: tristore.index.ResultSubscription
+	(*FollowerResults)(nil),              // 16: tristore.index.FollowerResults
+	(*Read)(nil),                         // 17: tristore.index.Read
+	(*ReadBatch)(nil),                    // 18: tristore.index.ReadBatch
+	(*Result)(nil),                       // 19: tristore.index.Result
+	(*Details)(nil),                      // 20: tristore.index.Details
+	(*ListedVersion)(nil),                // 21: tristore.index.ListedVersion
+	(*ListedUpload)(nil),                 // 22: tristore.index.ListedUpload
+	(*KeyReferences)(nil),                // 23: tristore.index.KeyReferences
+	(*Response)(nil),                     // 24: tristore.index.Response
+	(*RangeLoad)(nil),                    // 25: tristore.index.RangeLoad
+	(*Route)(nil),                        // 26: tristore.index.Route
+	(*LookupRequest)(nil),                // 27: tristore.index.LookupRequest
+	(*ListRangesRequest)(nil),            // 28: tristore.index.ListRangesRequest
+	(*RangeStatusList)(nil),              // 29: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),                  // 30: tristore.index.RangeStatus
+	(*HotPrefix)(nil),                    // 31: tristore.index.HotPrefix
+	(*SplitRecord)(nil),                  // 32: tristore.index.SplitRecord
+	(*SplitHistory)(nil),                 // 33: tristore.index.SplitHistory
+	(*StoreLoad)(nil),                    // 34: tristore.index.StoreLoad
+	nil,                                  // 35: tristore.index.StoreLoad.LedLoadByCellEntry
+	(FeedEvent_Origin)(0),                // 36: tristore.index.FeedEvent.Origin
+	(*clusterpb.Locator)(nil),            // 37: tristore.cluster.Locator
+	(*BucketMarker)(nil),                 // 38: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),                // 39: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),          // 40: tristore.index.BucketConfiguration
+	(*OutboxTrim)(nil),                   // 41: tristore.index.OutboxTrim
+	(*ObjectLock)(nil),                   // 42: tristore.index.ObjectLock
+	(*ClockReading)(nil),                 // 43: tristore.index.ClockReading
+	(*replicationpb.SyncCounterSet)(nil), // 44: tristore.replication.SyncCounterSet
+	(*OutboxQuery)(nil),                  // 45: tristore.index.OutboxQuery
+	(*clusterpb.ExtentBytes)(nil),        // 46: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                       // 47: tristore.index.Upload
+	(*Part)(nil),                         // 48: tristore.index.Part
+	(*OutboxPage)(nil),                   // 49: tristore.index.OutboxPage
+	(*PendingOutbox)(nil),                // 50: tristore.index.PendingOutbox
+	(*Object)(nil),                       // 51: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
@@ -3501,45 +3521,47 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	37, // 21: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
 	6,  // 22: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	19, // 23: tristore.index.FollowerResults.results:type_name -> tristore.index.Result
-	3,  // 24: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 25: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	44, // 26: tristore.index.Read.outbox_query:type_name -> tristore.index.OutboxQuery
-	17, // 27: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 28: tristore.index.Result.status:type_name -> tristore.index.Status
-	45, // 29: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	20, // 30: tristore.index.Result.details:type_name -> tristore.index.Details
-	38, // 31: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	37, // 32: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	46, // 33: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	47, // 34: tristore.index.Details.parts:type_name -> tristore.index.Part
-	22, // 35: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	23, // 36: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	26, // 37: tristore.index.Details.route:type_name -> tristore.index.Route
-	21, // 38: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	40, // 39: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
-	48, // 40: tristore.index.Details.outbox_page:type_name -> tristore.index.OutboxPage
-	49, // 41: tristore.index.Details.pending_outbox:type_name -> tristore.index.PendingOutbox
-	8,  // 42: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
-	50, // 43: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	46, // 44: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	37, // 45: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	46, // 46: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	19, // 47: tristore.index.Response.results:type_name -> tristore.index.Result
-	26, // 48: tristore.index.Response.routes:type_name -> tristore.index.Route
-	25, // 49: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 50: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	30, // 51: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	26, // 52: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	32, // 53: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	31, // 54: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 55: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	32, // 56: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	35, // 57: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	44, // 24: tristore.index.FollowerResults.sync_counters:type_name -> tristore.replication.SyncCounterSet
+	3,  // 25: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 26: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	45, // 27: tristore.index.Read.outbox_query:type_name -> tristore.index.OutboxQuery
+	17, // 28: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 29: tristore.index.Result.status:type_name -> tristore.index.Status
+	46, // 30: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	20, // 31: tristore.index.Result.details:type_name -> tristore.index.Details
+	38, // 32: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	37, // 33: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	47, // 34: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	48, // 35: tristore.index.Details.parts:type_name -> tristore.index.Part
+	22, // 36: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	23, // 37: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	26, // 38: tristore.index.Details.route:type_name -> tristore.index.Route
+	21, // 39: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	40, // 40: tristore.index.Details.configuration:type_name -> tristore.index.BucketConfiguration
+	49, // 41: tristore.index.Details.outbox_page:type_name -> tristore.index.OutboxPage
+	50, // 42: tristore.index.Details.pending_outbox:type_name -> tristore.index.PendingOutbox
+	8,  // 43: tristore.index.Details.tagged_version:type_name -> tristore.index.VersionSelector
+	51, // 44: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	47, // 45: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	37, // 46: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	47, // 47: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	19, // 48: tristore.index.Response.results:type_name -> tristore.index.Result
+	26, // 49: tristore.index.Response.routes:type_name -> tristore.index.Route
+	25, // 50: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	44, // 51: tristore.index.Response.sync_counters:type_name -> tristore.replication.SyncCounterSet
+	4,  // 52: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	30, // 53: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	26, // 54: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	32, // 55: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	31, // 56: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 57: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	32, // 58: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	35, // 59: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

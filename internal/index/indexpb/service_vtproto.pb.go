@@ -9,6 +9,7 @@ import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	clusterpb "github.com/tristore/tristore/internal/cluster/clusterpb"
+	replicationpb "github.com/tristore/tristore/internal/replication/replicationpb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -328,6 +329,7 @@ func (m *FollowerResults) CloneVT() *FollowerResults {
 	}
 	r := new(FollowerResults)
 	r.LeaderNodeId = m.LeaderNodeId
+	r.SyncCounters = m.SyncCounters.CloneVT()
 	if rhs := m.Sequences; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -619,6 +621,7 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.CommitLatencyUs = m.CommitLatencyUs
 	r.IsStoreSlow = m.IsStoreSlow
+	r.SyncCounters = m.SyncCounters.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1427,6 +1430,9 @@ func (this *FollowerResults) EqualVT(that *FollowerResults) bool {
 			}
 		}
 	}
+	if !this.SyncCounters.EqualVT(that.SyncCounters) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1925,6 +1931,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IsStoreSlow != that.IsStoreSlow {
+		return false
+	}
+	if !this.SyncCounters.EqualVT(that.SyncCounters) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3266,6 +3275,16 @@ func (m *FollowerResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncCounters != nil {
+		size, err := m.SyncCounters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4130,6 +4149,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncCounters != nil {
+		size, err := m.SyncCounters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.IsStoreSlow {
 		i--
@@ -5275,6 +5306,10 @@ func (m *FollowerResults) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SyncCounters != nil {
+		l = m.SyncCounters.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5609,6 +5644,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsStoreSlow {
 		n += 3
+	}
+	if m.SyncCounters != nil {
+		l = m.SyncCounters.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8300,6 +8339,42 @@ func (m *FollowerResults) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncCounters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SyncCounters == nil {
+				m.SyncCounters = &replicationpb.SyncCounterSet{}
+			}
+			if err := m.SyncCounters.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10517,6 +10592,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStoreSlow = bool(v != 0)
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncCounters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SyncCounters == nil {
+				m.SyncCounters = &replicationpb.SyncCounterSet{}
+			}
+			if err := m.SyncCounters.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,8 +74,8 @@ func (p *resultPublisher) publishResults(rangeID uint64, subscriber subscription
 	}
 	s.host.ExpectCommands(rangeID) // The leader may have moved to another site.
 	message := &indexpb.FollowerResults{
-		LeaderNodeId: status.LeaderNodeID,
-		Sequences:    make([]uint64, len(applied.StoredResults)), Results: make([]*indexpb.Result, len(applied.StoredResults)),
+		LeaderNodeId: status.LeaderNodeID, SyncCounters: s.host.GetSyncCounters(),
+		Sequences: make([]uint64, len(applied.StoredResults)), Results: make([]*indexpb.Result, len(applied.StoredResults)),
 	}
 	for i, stored := range applied.StoredResults {
 		message.Sequences[i], message.Results[i] = stored.Sequence, stored.Result

@@ -34,6 +34,7 @@ import (
 	"github.com/tristore/tristore/internal/index/splitpolicy"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -61,13 +62,14 @@ type Config struct {
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
 
-	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses and Observer are those of replication.Config.
+	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness, ListWitnessNodes, KeepsWitnesses, AsyncWitnesses and Observer are those of replication.Config.
 	CacheBytes       int64
 	MemTableBytes    uint64
 	MaxLogBytes      int
 	DriveWitness     replication.DriveWitness
 	ListWitnessNodes func() []*clusterpb.Node
 	KeepsWitnesses   func() bool
+	AsyncWitnesses   nodewitness.NodeDirectory
 	Observer         replication.ChangeObserver
 	// TargetRequestRate is the request messages per second that one store should serve as a leader
 	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
@@ -139,6 +141,7 @@ func Open(config Config) (*Server, error) {
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
 		ListWitnessNodes:   config.ListWitnessNodes,
 		KeepsWitnesses:     config.KeepsWitnesses,
+		AsyncWitnesses:     config.AsyncWitnesses,
 		DelegatesSnapshots: func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
 		MaxProposalWait:    maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
@@ -152,9 +155,9 @@ func Open(config Config) (*Server, error) {
 	s.client = index.NewClient(index.ClientConfig{Transport: config.Transport, Source: config.Source})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 
-	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
+	indexpb.MutateMethod.Handle(config.Transport, attachSyncCounters(s, s.handleMutate))
 	indexpb.SubscribeToResultsMethod.HandleInline(config.Transport, s.publisher.handleSubscription)
-	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
+	indexpb.ReadMethod.Handle(config.Transport, attachSyncCounters(s, s.handleRead))
 	indexpb.WatchOutboxesMethod.Handle(config.Transport, s.handleWatchOutboxes)
 	indexpb.PeekMethod.Handle(config.Transport, s.handlePeek)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
@@ -165,6 +168,17 @@ func Open(config Config) (*Server, error) {
 	s.tasks.Go(s.runMaintenance)
 	s.tasks.Go(s.runConsistencyChecks)
 	return s, nil
+}
+
+// attachSyncCounters adds the store's counters to the responses of handler. A relayed response keeps those of the leader.
+func attachSyncCounters[Request any](s *Server, handler func(context.Context, Request) (*indexpb.Response, error)) func(context.Context, Request) (*indexpb.Response, error) {
+	return func(ctx context.Context, request Request) (*indexpb.Response, error) {
+		response, err := handler(ctx, request)
+		if err == nil && response.SyncCounters == nil {
+			response.SyncCounters = s.host.GetSyncCounters()
+		}
+		return response, err
+	}
 }
 
 // Host returns the replication host, for its Failed, Err and HandOffLeadership methods and for

@@ -85,6 +85,7 @@ func (m *Survivor) CloneVT() *Survivor {
 		return (*Survivor)(nil)
 	}
 	r := new(Survivor)
+	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
 	r.Position = m.Position.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
@@ -95,15 +96,6 @@ func (m *Survivor) CloneVT() *Survivor {
 	r.Digest = m.Digest
 	r.LeadershipId = m.LeadershipId
 	r.LacksDigest = m.LacksDigest
-	if rhs := m.GroupDescriptor; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.Descriptor
-		}); ok {
-			r.GroupDescriptor = vtpb.CloneVT()
-		} else {
-			r.GroupDescriptor = proto.Clone(rhs).(*replicationpb.Descriptor)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -276,19 +268,12 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	}
 	r := new(RestoreRequest)
 	r.Store = m.Store
+	r.Template = m.Template.CloneVT()
 	r.EpochFloor = m.EpochFloor
+	r.ReplacementKey = m.ReplacementKey.CloneVT()
 	r.IsDryRun = m.IsDryRun
 	r.HistoryMs = m.HistoryMs
 	r.NowMs = m.NowMs
-	if rhs := m.Template; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.Descriptor
-		}); ok {
-			r.Template = vtpb.CloneVT()
-		} else {
-			r.Template = proto.Clone(rhs).(*replicationpb.Descriptor)
-		}
-	}
 	if rhs := m.Bases; rhs != nil {
 		tmpContainer := make([]*Base, len(rhs))
 		for k, v := range rhs {
@@ -299,22 +284,14 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	if rhs := m.StorageNodes; rhs != nil {
 		tmpContainer := make([]*clusterpb.Node, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Node }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Node)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.StorageNodes = tmpContainer
 	}
 	if rhs := m.PlacementGroups; rhs != nil {
 		tmpContainer := make([]*clusterpb.Group, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Group }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Group)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.PlacementGroups = tmpContainer
 	}
@@ -322,13 +299,6 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedDriveIds = tmpContainer
-	}
-	if rhs := m.ReplacementKey; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.AccessKey }); ok {
-			r.ReplacementKey = vtpb.CloneVT()
-		} else {
-			r.ReplacementKey = proto.Clone(rhs).(*clusterpb.AccessKey)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -593,13 +563,7 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.GroupDescriptor).(interface {
-		EqualVT(*replicationpb.Descriptor) bool
-	}); ok {
-		if !equal.EqualVT(that.GroupDescriptor) {
-			return false
-		}
-	} else if !proto.Equal(this.GroupDescriptor, that.GroupDescriptor) {
+	if !this.GroupDescriptor.EqualVT(that.GroupDescriptor) {
 		return false
 	}
 	if !this.Position.EqualVT(that.Position) {
@@ -876,13 +840,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if this.Store != that.Store {
 		return false
 	}
-	if equal, ok := interface{}(this.Template).(interface {
-		EqualVT(*replicationpb.Descriptor) bool
-	}); ok {
-		if !equal.EqualVT(that.Template) {
-			return false
-		}
-	} else if !proto.Equal(this.Template, that.Template) {
+	if !this.Template.EqualVT(that.Template) {
 		return false
 	}
 	if len(this.Bases) != len(that.Bases) {
@@ -917,11 +875,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Node{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Node) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -938,11 +892,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			if q == nil {
 				q = &clusterpb.Group{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Group) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -956,13 +906,7 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			return false
 		}
 	}
-	if equal, ok := interface{}(this.ReplacementKey).(interface {
-		EqualVT(*clusterpb.AccessKey) bool
-	}); ok {
-		if !equal.EqualVT(that.ReplacementKey) {
-			return false
-		}
-	} else if !proto.Equal(this.ReplacementKey, that.ReplacementKey) {
+	if !this.ReplacementKey.EqualVT(that.ReplacementKey) {
 		return false
 	}
 	if this.IsDryRun != that.IsDryRun {
@@ -1489,24 +1433,12 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 	}
 	if m.GroupDescriptor != nil {
-		if vtmsg, ok := interface{}(m.GroupDescriptor).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.GroupDescriptor)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.GroupDescriptor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2060,24 +1992,12 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x98
 	}
 	if m.ReplacementKey != nil {
-		if vtmsg, ok := interface{}(m.ReplacementKey).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ReplacementKey)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ReplacementKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -2094,48 +2014,24 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.PlacementGroups) > 0 {
 		for iNdEx := len(m.PlacementGroups) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.PlacementGroups[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.PlacementGroups[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.PlacementGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x3a
 		}
 	}
 	if len(m.StorageNodes) > 0 {
 		for iNdEx := len(m.StorageNodes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.StorageNodes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.StorageNodes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.StorageNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
 		}
@@ -2158,24 +2054,12 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.Template != nil {
-		if vtmsg, ok := interface{}(m.Template).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Template)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Template.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2650,13 +2534,7 @@ func (m *Survivor) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.GroupDescriptor != nil {
-		if size, ok := interface{}(m.GroupDescriptor).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.GroupDescriptor)
-		}
+		l = m.GroupDescriptor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
@@ -2883,13 +2761,7 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Template != nil {
-		if size, ok := interface{}(m.Template).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Template)
-		}
+		l = m.Template.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Bases) > 0 {
@@ -2903,25 +2775,13 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if len(m.StorageNodes) > 0 {
 		for _, e := range m.StorageNodes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if len(m.PlacementGroups) > 0 {
 		for _, e := range m.PlacementGroups {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2929,13 +2789,7 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedDriveIds)*8)) + len(m.AwaitedDriveIds)*8
 	}
 	if m.ReplacementKey != nil {
-		if size, ok := interface{}(m.ReplacementKey).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ReplacementKey)
-		}
+		l = m.ReplacementKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDryRun {
@@ -3615,16 +3469,8 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 			if m.GroupDescriptor == nil {
 				m.GroupDescriptor = &replicationpb.Descriptor{}
 			}
-			if unmarshal, ok := interface{}(m.GroupDescriptor).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.GroupDescriptor); err != nil {
-					return err
-				}
+			if err := m.GroupDescriptor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5116,16 +4962,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Template == nil {
 				m.Template = &replicationpb.Descriptor{}
 			}
-			if unmarshal, ok := interface{}(m.Template).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Template); err != nil {
-					return err
-				}
+			if err := m.Template.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -5211,16 +5049,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StorageNodes = append(m.StorageNodes, &clusterpb.Node{})
-			if unmarshal, ok := interface{}(m.StorageNodes[len(m.StorageNodes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StorageNodes[len(m.StorageNodes)-1]); err != nil {
-					return err
-				}
+			if err := m.StorageNodes[len(m.StorageNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 7:
@@ -5253,16 +5083,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PlacementGroups = append(m.PlacementGroups, &clusterpb.Group{})
-			if unmarshal, ok := interface{}(m.PlacementGroups[len(m.PlacementGroups)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PlacementGroups[len(m.PlacementGroups)-1]); err != nil {
-					return err
-				}
+			if err := m.PlacementGroups[len(m.PlacementGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 12:
@@ -5349,16 +5171,8 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			if m.ReplacementKey == nil {
 				m.ReplacementKey = &clusterpb.AccessKey{}
 			}
-			if unmarshal, ok := interface{}(m.ReplacementKey).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacementKey); err != nil {
-					return err
-				}
+			if err := m.ReplacementKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 51:

@@ -135,6 +135,16 @@ func (c *Client) FillState(state *pb.EvidenceState) {
 	}
 }
 
+// ListSets returns the sets that must record each sync. They must not be modified.
+func (c *Client) ListSets() (sets []*pb.WitnessSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, set := range c.sets {
+		sets = append(sets, set.description)
+	}
+	return sets
+}
+
 // HasLostNoSync reports whether the registers show that the store has every sync that it has ever acknowledged.
 func (c *Client) HasLostNoSync() bool {
 	c.mutex.Lock()

@@ -1,5 +1,5 @@
 // Package nodewitness lets other nodes prove that a restarted store has lost nothing, when too few voters run for
-// the rule of package proof. It needs neither control nor a clock. See journal/node-witnesses.md.
+// the rule of package proof, and contradict it when all its voters were restored. It needs neither control nor a clock. See journal/node-witnesses.md.
 //
 // # Registers
 //
@@ -20,4 +20,15 @@
 // their drives that it has resumed. If all but one report that it has not, the stop was its last state.
 //
 // model_test.go checks both protocols.
+//
+// # Asynchronous witnesses
+//
+// Every node keeps the sync counters that it sees in a CounterTable. A response of the index or of control carries those of
+// its store and of that store's peers, so a gateway has the counters of a quorum for each write that it has acknowledged.
+// A store also sends them once a second to one of up to nine storage nodes, which writes the store's own to a drive. No
+// commit waits for either.
+//
+// These counters prove nothing, but each was durable, so a store that lacks one was restored. Before its voters may prove
+// a store, it asks every node, and waits for one of its storage nodes in each of two sites. It keeps asking those that were
+// silent. See journal/asynchronous-witnesses.md.
 package nodewitness

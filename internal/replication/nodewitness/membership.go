@@ -143,8 +143,11 @@ func (c *Client) listNodes() (nodes []*clusterpb.Node, self *clusterpb.Node) {
 // planFromProbes returns the best set of the nodes that answer, or nil.
 func (m *membership) planFromProbes(ctx context.Context) *pb.WitnessSet {
 	nodes, self := m.listNodes()
-	others := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterpb.Node) bool { return node.Machine == self.Machine })
-	candidates := orderCandidates(others, uint64(self.GetId()), maxProbedNodesPerSite)
+	return PlanRegisters(nodes, self, func(candidates []*clusterpb.Node) []*clusterpb.Node { return m.probeCandidates(ctx, candidates) })
+}
+
+// probeCandidates returns those that answer, or none if ctx has ended.
+func (m *membership) probeCandidates(ctx context.Context, candidates []*clusterpb.Node) []*clusterpb.Node {
 	var probes sync.WaitGroup
 	silentNodeIDs := make([]uint32, len(candidates))
 	for index, node := range candidates {
@@ -159,10 +162,9 @@ func (m *membership) planFromProbes(ctx context.Context) *pb.WitnessSet {
 		return nil
 	}
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.silentNodeIDs = slices.DeleteFunc(silentNodeIDs, func(nodeID uint32) bool { return nodeID == 0 })
-	candidates = slices.DeleteFunc(candidates, func(node *clusterpb.Node) bool { return slices.Contains(m.silentNodeIDs, node.Id) })
-	m.mutex.Unlock()
-	return planWitnessSet(candidates, self.GetSite())
+	return slices.DeleteFunc(candidates, func(node *clusterpb.Node) bool { return slices.Contains(m.silentNodeIDs, node.Id) })
 }
 
 // isInUse reports whether the store's only set has the nodes of planned, and none of them has lost its register.

@@ -3,6 +3,8 @@ package nodewitness
 import pb "github.com/tristore/tristore/internal/replication/replicationpb"
 
 const (
+	// With OutageVoterCount absent voters in a group, its stores use registers. With fewer, two can restart and leave five.
+	OutageVoterCount = 3
 	// minRegisterCount is the number of other machines that run beside a store with the smallest quorum of voters.
 	minRegisterCount = 4
 	// A set has up to maxLocalRegisterCount registers in the store's site. Those in other sites let the store commit
@@ -17,6 +19,11 @@ const (
 	// resumptionMargin witnesses must have a resumption besides those of any one site, which may be restored: one
 	// more that is restored, one that is silent, and one that answers.
 	resumptionMargin = 3
+
+	// A store publishes its counter to asyncWitnessesPerSite storage machines of each site. Its survey needs an answer of
+	// one of them in answeringSiteCount sites. Objects need as many sites, and one site may have been restored or absent.
+	asyncWitnessesPerSite = 3
+	answeringSiteCount    = 2
 )
 
 // computeWriteQuorum returns the write quorum of registerCount registers, of which localCount are in the store's site.

@@ -7,11 +7,55 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // maxProbedNodesPerSite leaves maxLocalRegisterCount nodes when a third of them do not answer.
 const maxProbedNodesPerSite = 9
+
+// ListCandidates is Config.ListNodes for a cluster with the map m at the cluster time nowMs. It omits the nodes that are
+// only gateways, which come and go, and the removed ones. A spare is listed without the roles of its stores, so that it
+// is preferred to a voter. A node that an operator has asked to stop is listed as draining.
+func ListCandidates(m *cluster.Map, nowMs int64) (nodes []*clusterpb.Node) {
+	if m.Version == 0 || !m.Supports(release.NodeWitnesses) {
+		return nil
+	}
+	voterIDs := slices.Clone(m.Header.ControlNodes)
+	for _, cell := range m.Cells {
+		voterIDs = append(voterIDs, cell.NodeIds...)
+	}
+	for _, node := range m.Nodes {
+		hasStore := node.Roles.GetIndex() || node.Roles.GetControl()
+		if !hasStore && !node.Roles.GetStorage() || node.State == clusterpb.Node_REMOVED {
+			continue
+		}
+		if hasStore && !slices.Contains(voterIDs, node.Id) {
+			node = node.CloneVT()
+			node.Roles = &clusterpb.Roles{Storage: node.Roles.Storage}
+		}
+		if cluster.IsInMaintenance(node, nowMs) || node.StopRequestedUntilMs > nowMs {
+			node = node.CloneVT()
+			node.State = clusterpb.Node_DRAINING
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// PlanRegisters returns the set that a store on self chooses among nodes, or nil if there are too few. It takes draining
+// nodes only if the others do not suffice, so that they can stop. selectAnswering removes the candidates that are silent.
+func PlanRegisters(nodes []*clusterpb.Node, self *clusterpb.Node, selectAnswering func(candidates []*clusterpb.Node) []*clusterpb.Node) *pb.WitnessSet {
+	plan := func(nodes []*clusterpb.Node) *pb.WitnessSet {
+		return planWitnessSet(selectAnswering(orderCandidates(nodes, uint64(self.GetId()), maxProbedNodesPerSite)), self.GetSite())
+	}
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterpb.Node) bool { return node.Machine == self.Machine })
+	remaining := slices.DeleteFunc(slices.Clone(others), func(node *clusterpb.Node) bool { return node.State == clusterpb.Node_DRAINING })
+	if set := plan(remaining); set != nil || len(remaining) == len(others) {
+		return set
+	}
+	return plan(others)
+}
 
 // orderCandidates returns at most limit nodes of each site, on distinct machines, in the order of preference. The racks
 // of a site take turns. Nodes without a vote come first, so that voters can restart together, and seed spreads the
@@ -81,13 +125,21 @@ func planWitnessSet(candidates []*clusterpb.Node, ownSite uint32) *pb.WitnessSet
 	return &pb.WitnessSet{Registers: registers, WriteQuorum: uint32(computeWriteQuorum(len(local), len(registers)))}
 }
 
-// chooseStopWitnesses returns nil if a site has too few storage machines.
-func chooseStopWitnesses(nodes []*clusterpb.Node, seed uint64) (witnesses []*pb.StopWitness) {
+// chooseStorageNodes returns up to limit storage machines of each site.
+func chooseStorageNodes(nodes []*clusterpb.Node, seed uint64, limit int) (witnesses []*pb.StopWitness) {
 	storageNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterpb.Node) bool { return !node.Roles.GetStorage() })
-	var siteCounts [cluster.SiteCount]int
-	for _, node := range orderCandidates(storageNodes, seed, maxStopWitnessesPerSite) {
-		siteCounts[node.Site]++
+	for _, node := range orderCandidates(storageNodes, seed, limit) {
 		witnesses = append(witnesses, &pb.StopWitness{NodeId: node.Id, Site: node.Site})
+	}
+	return witnesses
+}
+
+// chooseStopWitnesses returns nil if a site has too few storage machines.
+func chooseStopWitnesses(nodes []*clusterpb.Node, seed uint64) []*pb.StopWitness {
+	witnesses := chooseStorageNodes(nodes, seed, maxStopWitnessesPerSite)
+	var siteCounts [cluster.SiteCount]int
+	for _, witness := range witnesses {
+		siteCounts[witness.Site]++
 	}
 	if slices.Min(siteCounts[:]) < minStopWitnessesPerSite {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -30,7 +31,12 @@ func (c *Client) PrepareStop() {
 	witnesses := chooseStopWitnesses(nodes, uint64(self.GetId()))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	answering := slices.DeleteFunc(slices.Clone(witnesses), func(witness *pb.StopWitness) bool { return slices.Contains(c.silentNodeIDs, witness.NodeId) })
+	answering := slices.DeleteFunc(slices.Clone(witnesses), func(witness *pb.StopWitness) bool {
+		isDraining := func(node *clusterpb.Node) bool {
+			return node.Id == witness.NodeId && node != self && node.State == clusterpb.Node_DRAINING
+		}
+		return slices.Contains(c.silentNodeIDs, witness.NodeId) || slices.ContainsFunc(nodes, isDraining) // A draining node is not probed.
+	})
 	blocksRestart := Demand(c.demand.Load()) == UseRegisters && !isResumptionQuorum(answering)
 	if c.stop.record == nil && witnesses != nil && !blocksRestart {
 		c.stop.record = &pb.StopRecord{RunNumber: c.config.Store.GetCounter().RunNumber, Witnesses: witnesses}

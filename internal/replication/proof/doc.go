@@ -19,7 +19,7 @@
 // restored store cannot catch up with a recorded counter.
 //
 // At a restart, and the store is:
-//   - A peer or a data drive has a counter that the store lacks: Rolled back. It is moved to corrupt/ once each of
+//   - A peer, a data drive or another node has a counter that the store lacks: Rolled back. It is moved to corrupt/ once each of
 //     its groups has six other current voters. With fewer it stays, unproved, and a leader refills it.
 //   - Eight of the nine voters agree, the store included, or all agree whose nodes still have their stores:
 //     Proved, unless its record of absent peers shows that those with the last writes may all have been restored
@@ -28,6 +28,8 @@
 //   - A read quorum of its registers and five voters agree: Confirmed, with all its replicas.
 //   - None of these: Unproved, also after further restarts, until more witnesses return, its replicas are
 //     confirmed, or an operator attests it.
+//
+// Both proofs by voters also wait for the survey of the asynchronous witnesses; see package nodewitness.
 //
 // Two sites alone prove no store: one of them may have committed writes with the third, and have been restored
 // since. Voters prove a store only for their own groups, which matters while a range moves to another cell or a

@@ -56,7 +56,9 @@ func (s voterSet) isCanonical() bool {
 //  2. At one instant the disks of restored are copied, and the network changes so that only writers communicate.
 //  3. The writers commit an entry, if there are any.
 //  4. restored start from their copies, restarted start from their own disks, and reachable communicate.
-type scenario struct{ connected, restored, writers, restarted, reachable voterSet }
+//
+// A running node without a vote has the sync counters that observed had after the commit.
+type scenario struct{ connected, restored, writers, restarted, reachable, observed voterSet }
 
 func (s scenario) String() string {
 	return fmt.Sprintf("connected %09b, restored %09b, writers %09b, restarted %09b, reachable %09b", s.connected, s.restored, s.writers, s.restarted, s.reachable)
@@ -91,6 +93,9 @@ func (r rules) canCommit(s scenario) bool {
 func (r rules) isProved(s scenario, voter int, running, current voterSet) bool {
 	if s.restored.contains(voter) && s.reachable&s.writers&^s.restored != 0 {
 		return false // An intact writer contradicts the copy.
+	}
+	if (s.restored & s.observed).contains(voter) {
+		return false
 	}
 	var witnesses []Witness
 	for other := range (allVoters &^ (1 << voter)).iterateVoters {
@@ -165,6 +170,48 @@ func TestRestoresLoseNoCommit(t *testing.T) {
 	t.Logf("%d scenarios, of which %d are the documented limit", scenarioCount, limitCount)
 }
 
+// countObservedLosses restores any number of writers, whose commit an asynchronous witness has seen with the counters
+// of listObserved.
+func countObservedLosses(listObserved func(writers voterSet) voterSet) (lossCount, scenarioCount int) {
+	for connected := range allVoters.iterateSubsets {
+		if connected.countVoters() < quorumSize || !connected.isCanonical() {
+			continue
+		}
+		for writers := range allVoters.iterateSubsets {
+			if !productionRules.canCommit(scenario{connected: connected, writers: writers}) {
+				continue
+			}
+			for restored := range writers.iterateSubsets {
+				scenarioCount++
+				s := scenario{connected: connected, restored: restored, writers: writers, reachable: allVoters&^writers | restored, observed: listObserved(writers)}
+				if productionRules.canElect(s, s.reachable) {
+					lossCount++
+				}
+			}
+		}
+	}
+	return lossCount, scenarioCount
+}
+
+// A response carries the counters of a quorum, because the counter of the store that answers does not suffice.
+func TestObservedCommitSurvivesEveryRestore(t *testing.T) {
+	keepLowest := func(count int) func(voterSet) voterSet {
+		return func(writers voterSet) voterSet {
+			for writers.countVoters() > count {
+				writers &^= 1 << (bits.Len16(uint16(writers)) - 1)
+			}
+			return writers
+		}
+	}
+	for observedCount, expectsLoss := range map[int]bool{0: true, 1: true, quorumSize: false} {
+		lossCount, scenarioCount := countObservedLosses(keepLowest(observedCount))
+		t.Logf("with the counters of %d writers, %d of %d scenarios lose the commit", observedCount, lossCount, scenarioCount)
+		if lossCount > 0 != expectsLoss {
+			t.Errorf("with the counters of %d writers, %d scenarios lose the commit; a loss is expected: %t", observedCount, lossCount, expectsLoss)
+		}
+	}
+}
+
 func TestWeakerRulesLoseACommit(t *testing.T) {
 	// allowSilentWitnesses takes the first count silent witnesses for absent ones that agree.
 	allowSilentWitnesses := func(count int) func(uint32, []Witness, bool) bool {
@@ -219,7 +266,7 @@ func TestOrdinaryRestartsNeedNoOperator(t *testing.T) {
 		missing := allVoters &^ reachable
 		for restarted := range reachable.iterateSubsets {
 			isOrdinary := missing.countVoters() <= 1 || (reachable&^restarted).countVoters() >= quorumSize || missing.countVoters() == votersPerSite && restarted.countVoters() <= 2
-			s := scenario{connected: reachable, restarted: restarted, reachable: reachable}
+			s := scenario{connected: reachable, restarted: restarted, reachable: reachable, observed: allVoters}
 			if actual := productionRules.canElect(s, reachable); actual != isOrdinary {
 				t.Fatalf("the result of the election with %v is %t, expected %t", s, actual, isOrdinary)
 			}

@@ -124,9 +124,15 @@ type EvidenceState struct {
 	// The store acknowledges no log sync that a write quorum of each set has not recorded. It needs release.NodeWitnesses.
 	WitnessSets []*WitnessSet `protobuf:"bytes,110,rep,name=witness_sets,json=witnessSets,proto3" json:"witness_sets,omitempty"`
 	// The store acknowledges nothing until the witnesses of this stop have recorded its resumption. It needs release.NodeWitnesses.
-	StopRecord    *StopRecord `protobuf:"bytes,111,opt,name=stop_record,json=stopRecord,proto3" json:"stop_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StopRecord *StopRecord `protobuf:"bytes,111,opt,name=stop_record,json=stopRecord,proto3" json:"stop_record,omitempty"`
+	// The storage nodes that write the store's counter to their drives. It and the next two need release.AsyncWitnesses.
+	AsyncWitnesses []*StopWitness `protobuf:"bytes,120,rep,name=async_witnesses,json=asyncWitnesses,proto3" json:"async_witnesses,omitempty"`
+	// The runs of which an asynchronous witness has reported a counter that the store lacks.
+	ReportedRunIds []uint64 `protobuf:"fixed64,121,rep,packed,name=reported_run_ids,json=reportedRunIds,proto3" json:"reported_run_ids,omitempty"`
+	// Such a report came after the store could be proved. Only an operator's acceptance of the loss clears it.
+	HasLateRollback bool `protobuf:"varint,122,opt,name=has_late_rollback,json=hasLateRollback,proto3" json:"has_late_rollback,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -227,6 +233,27 @@ func (x *EvidenceState) GetStopRecord() *StopRecord {
 		return x.StopRecord
 	}
 	return nil
+}
+
+func (x *EvidenceState) GetAsyncWitnesses() []*StopWitness {
+	if x != nil {
+		return x.AsyncWitnesses
+	}
+	return nil
+}
+
+func (x *EvidenceState) GetReportedRunIds() []uint64 {
+	if x != nil {
+		return x.ReportedRunIds
+	}
+	return nil
+}
+
+func (x *EvidenceState) GetHasLateRollback() bool {
+	if x != nil {
+		return x.HasLateRollback
+	}
+	return false
 }
 
 // PinnedWitness is one run of a peer's store.
@@ -687,6 +714,167 @@ func (x *Resumption) GetRunNumber() uint64 {
 	return 0
 }
 
+// SyncCounterSet is the counters that one run of a store has: its own, and those of its peers.
+type SyncCounterSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// A set with a higher sequence supersedes the earlier ones of the run.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// An encoded SyncCounterList. A witness decodes it only when a store asks.
+	Counters      []byte `protobuf:"bytes,3,opt,name=counters,proto3" json:"counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncCounterSet) Reset() {
+	*x = SyncCounterSet{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncCounterSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncCounterSet) ProtoMessage() {}
+
+func (x *SyncCounterSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncCounterSet.ProtoReflect.Descriptor instead.
+func (*SyncCounterSet) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SyncCounterSet) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *SyncCounterSet) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SyncCounterSet) GetCounters() []byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+type SyncCounterList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counters      []*SyncCounter         `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncCounterList) Reset() {
+	*x = SyncCounterList{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncCounterList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncCounterList) ProtoMessage() {}
+
+func (x *SyncCounterList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncCounterList.ProtoReflect.Descriptor instead.
+func (*SyncCounterList) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SyncCounterList) GetCounters() []*SyncCounter {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+// CounterRequest asks a node for all counters of a store that it has. The response is a SyncCounterList.
+type CounterRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// If set, the node keeps it, and writes the counter of store_id to a drive.
+	Published     *SyncCounterSet `protobuf:"bytes,2,opt,name=published,proto3" json:"published,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CounterRequest) Reset() {
+	*x = CounterRequest{}
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CounterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CounterRequest) ProtoMessage() {}
+
+func (x *CounterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CounterRequest.ProtoReflect.Descriptor instead.
+func (*CounterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CounterRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *CounterRequest) GetPublished() *SyncCounterSet {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
 // Evidence is the part of a liveness heartbeat by which stores prove that they are current.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -706,13 +894,15 @@ type Evidence struct {
 	IsIntact bool `protobuf:"varint,7,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	// With releases_counter: the run of the counter that the sender has checked. Release 0.4.0 sends 0, which releases any.
 	ReleasedRunId uint64 `protobuf:"fixed64,8,opt,name=released_run_id,json=releasedRunId,proto3" json:"released_run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in the sender's EvidenceState.
+	HasLateRollback bool `protobuf:"varint,9,opt,name=has_late_rollback,json=hasLateRollback,proto3" json:"has_late_rollback,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +914,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +927,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Evidence) GetCounter() *SyncCounter {
@@ -796,6 +986,13 @@ func (x *Evidence) GetReleasedRunId() uint64 {
 	return 0
 }
 
+func (x *Evidence) GetHasLateRollback() bool {
+	if x != nil {
+		return x.HasLateRollback
+	}
+	return false
+}
+
 var File_internal_replication_replicationpb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
@@ -808,7 +1005,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xdd\x04\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xff\x05\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -820,7 +1017,10 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x10pinned_witnesses\x186 \x03(\v2#.tristore.replication.PinnedWitnessR\x0fpinnedWitnesses\x12C\n" +
 	"\fwitness_sets\x18n \x03(\v2 .tristore.replication.WitnessSetR\vwitnessSets\x12A\n" +
 	"\vstop_record\x18o \x01(\v2 .tristore.replication.StopRecordR\n" +
-	"stopRecordJ\x04\b5\x106R\n" +
+	"stopRecord\x12J\n" +
+	"\x0fasync_witnesses\x18x \x03(\v2!.tristore.replication.StopWitnessR\x0easyncWitnesses\x12(\n" +
+	"\x10reported_run_ids\x18y \x03(\x06R\x0ereportedRunIds\x12*\n" +
+	"\x11has_late_rollback\x18z \x01(\bR\x0fhasLateRollbackJ\x04\b5\x106R\n" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
@@ -857,7 +1057,16 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"Resumption\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"run_number\x18\x02 \x01(\x04R\trunNumber\"\x8b\x03\n" +
+	"run_number\x18\x02 \x01(\x04R\trunNumber\"_\n" +
+	"\x0eSyncCounterSet\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bcounters\x18\x03 \x01(\fR\bcounters\"P\n" +
+	"\x0fSyncCounterList\x12=\n" +
+	"\bcounters\x18\x01 \x03(\v2!.tristore.replication.SyncCounterR\bcounters\"o\n" +
+	"\x0eCounterRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12B\n" +
+	"\tpublished\x18\x02 \x01(\v2$.tristore.replication.SyncCounterSetR\tpublished\"\xb7\x03\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +
@@ -867,7 +1076,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x06 \x01(\bR\tisCurrent\x12\x1b\n" +
 	"\tis_intact\x18\a \x01(\bR\bisIntact\x12&\n" +
-	"\x0freleased_run_id\x18\b \x01(\x06R\rreleasedRunIdBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\x0freleased_run_id\x18\b \x01(\x06R\rreleasedRunId\x12*\n" +
+	"\x11has_late_rollback\x18\t \x01(\bR\x0fhasLateRollbackBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_evidence_proto_rawDescOnce sync.Once
@@ -881,7 +1091,7 @@ func file_internal_replication_replicationpb_evidence_proto_rawDescGZIP() []byte
 	return file_internal_replication_replicationpb_evidence_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_replication_replicationpb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_replication_replicationpb_evidence_proto_goTypes = []any{
 	(*SyncCounter)(nil),     // 0: tristore.replication.SyncCounter
 	(*EvidenceState)(nil),   // 1: tristore.replication.EvidenceState
@@ -893,23 +1103,29 @@ var file_internal_replication_replicationpb_evidence_proto_goTypes = []any{
 	(*RegisterRequest)(nil), // 7: tristore.replication.RegisterRequest
 	(*RegisterState)(nil),   // 8: tristore.replication.RegisterState
 	(*Resumption)(nil),      // 9: tristore.replication.Resumption
-	(*Evidence)(nil),        // 10: tristore.replication.Evidence
+	(*SyncCounterSet)(nil),  // 10: tristore.replication.SyncCounterSet
+	(*SyncCounterList)(nil), // 11: tristore.replication.SyncCounterList
+	(*CounterRequest)(nil),  // 12: tristore.replication.CounterRequest
+	(*Evidence)(nil),        // 13: tristore.replication.Evidence
 }
 var file_internal_replication_replicationpb_evidence_proto_depIdxs = []int32{
-	2, // 0: tristore.replication.EvidenceState.pinned_witnesses:type_name -> tristore.replication.PinnedWitness
-	3, // 1: tristore.replication.EvidenceState.witness_sets:type_name -> tristore.replication.WitnessSet
-	5, // 2: tristore.replication.EvidenceState.stop_record:type_name -> tristore.replication.StopRecord
-	4, // 3: tristore.replication.WitnessSet.registers:type_name -> tristore.replication.WitnessRegister
-	6, // 4: tristore.replication.StopRecord.witnesses:type_name -> tristore.replication.StopWitness
-	0, // 5: tristore.replication.RegisterRequest.counter:type_name -> tristore.replication.SyncCounter
-	0, // 6: tristore.replication.RegisterState.counter:type_name -> tristore.replication.SyncCounter
-	0, // 7: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
-	0, // 8: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: tristore.replication.EvidenceState.pinned_witnesses:type_name -> tristore.replication.PinnedWitness
+	3,  // 1: tristore.replication.EvidenceState.witness_sets:type_name -> tristore.replication.WitnessSet
+	5,  // 2: tristore.replication.EvidenceState.stop_record:type_name -> tristore.replication.StopRecord
+	6,  // 3: tristore.replication.EvidenceState.async_witnesses:type_name -> tristore.replication.StopWitness
+	4,  // 4: tristore.replication.WitnessSet.registers:type_name -> tristore.replication.WitnessRegister
+	6,  // 5: tristore.replication.StopRecord.witnesses:type_name -> tristore.replication.StopWitness
+	0,  // 6: tristore.replication.RegisterRequest.counter:type_name -> tristore.replication.SyncCounter
+	0,  // 7: tristore.replication.RegisterState.counter:type_name -> tristore.replication.SyncCounter
+	0,  // 8: tristore.replication.SyncCounterList.counters:type_name -> tristore.replication.SyncCounter
+	10, // 9: tristore.replication.CounterRequest.published:type_name -> tristore.replication.SyncCounterSet
+	0,  // 10: tristore.replication.Evidence.counter:type_name -> tristore.replication.SyncCounter
+	0,  // 11: tristore.replication.Evidence.witnessed_counter:type_name -> tristore.replication.SyncCounter
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_evidence_proto_init() }
@@ -923,7 +1139,7 @@ func file_internal_replication_replicationpb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_evidence_proto_rawDesc), len(file_internal_replication_replicationpb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

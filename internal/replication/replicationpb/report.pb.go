@@ -218,7 +218,9 @@ type StoreReport struct {
 	Unready    []*UnreadyReplicas `protobuf:"bytes,3,rep,name=unready,proto3" json:"unready,omitempty"`
 	IsSpaceLow bool               `protobuf:"varint,4,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
 	// A witness has contradicted the store, so it refuses an attestation. False before release 0.5.0.
-	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The store acknowledges nothing without a write quorum of each. Empty before release 0.6.0.
+	WitnessSets   []*WitnessSet `protobuf:"bytes,6,rep,name=witness_sets,json=witnessSets,proto3" json:"witness_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *StoreReport) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *StoreReport) GetWitnessSets() []*WitnessSet {
+	if x != nil {
+		return x.WitnessSets
+	}
+	return nil
 }
 
 // ReplicaSetReport aggregates the groups that agree in fields 1 to 3.
@@ -556,7 +565,7 @@ var File_internal_replication_replicationpb_report_proto protoreflect.FileDescri
 
 const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\n" +
-	"/internal/replication/replicationpb/report.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\"s\n" +
+	"/internal/replication/replicationpb/report.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\"s\n" +
 	"\rReportRequest\x125\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1f.tristore.replication.GroupSpanR\x05spans\x12+\n" +
 	"\x11include_followers\x18\x02 \x01(\bR\x10includeFollowers\"\x7f\n" +
@@ -564,14 +573,15 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xfc\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xc1\x02\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12I\n" +
 	"\freplica_sets\x18\x02 \x03(\v2&.tristore.replication.ReplicaSetReportR\vreplicaSets\x12?\n" +
 	"\aunready\x18\x03 \x03(\v2%.tristore.replication.UnreadyReplicasR\aunready\x12 \n" +
 	"\fis_space_low\x18\x04 \x01(\bR\n" +
 	"isSpaceLow\x12$\n" +
-	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\"\x8b\x02\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12C\n" +
+	"\fwitness_sets\x18\x06 \x03(\v2 .tristore.replication.WitnessSetR\vwitnessSets\"\x8b\x02\n" +
 	"\x10ReplicaSetReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +
@@ -628,21 +638,23 @@ var file_internal_replication_replicationpb_report_proto_goTypes = []any{
 	(*MemberReport)(nil),        // 5: tristore.replication.MemberReport
 	(*UnreadyReplicas)(nil),     // 6: tristore.replication.UnreadyReplicas
 	(*ErasureTimes)(nil),        // 7: tristore.replication.ErasureTimes
-	(Role)(0),                   // 8: tristore.replication.Role
+	(*WitnessSet)(nil),          // 8: tristore.replication.WitnessSet
+	(Role)(0),                   // 9: tristore.replication.Role
 }
 var file_internal_replication_replicationpb_report_proto_depIdxs = []int32{
 	2, // 0: tristore.replication.ReportRequest.spans:type_name -> tristore.replication.GroupSpan
 	4, // 1: tristore.replication.StoreReport.replica_sets:type_name -> tristore.replication.ReplicaSetReport
 	6, // 2: tristore.replication.StoreReport.unready:type_name -> tristore.replication.UnreadyReplicas
-	5, // 3: tristore.replication.ReplicaSetReport.members:type_name -> tristore.replication.MemberReport
-	2, // 4: tristore.replication.ReplicaSetReport.groups:type_name -> tristore.replication.GroupSpan
-	8, // 5: tristore.replication.MemberReport.role:type_name -> tristore.replication.Role
-	0, // 6: tristore.replication.UnreadyReplicas.reason:type_name -> tristore.replication.UnreadyReplicas.Reason
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 3: tristore.replication.StoreReport.witness_sets:type_name -> tristore.replication.WitnessSet
+	5, // 4: tristore.replication.ReplicaSetReport.members:type_name -> tristore.replication.MemberReport
+	2, // 5: tristore.replication.ReplicaSetReport.groups:type_name -> tristore.replication.GroupSpan
+	9, // 6: tristore.replication.MemberReport.role:type_name -> tristore.replication.Role
+	0, // 7: tristore.replication.UnreadyReplicas.reason:type_name -> tristore.replication.UnreadyReplicas.Reason
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_report_proto_init() }
@@ -651,6 +663,7 @@ func file_internal_replication_replicationpb_report_proto_init() {
 		return
 	}
 	file_internal_replication_replicationpb_descriptor_proto_init()
+	file_internal_replication_replicationpb_evidence_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -94,6 +94,13 @@ func (m *StoreReport) CloneVT() *StoreReport {
 		}
 		r.Unready = tmpContainer
 	}
+	if rhs := m.WitnessSets; rhs != nil {
+		tmpContainer := make([]*WitnessSet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WitnessSets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -311,6 +318,23 @@ func (this *StoreReport) EqualVT(that *StoreReport) bool {
 	}
 	if this.IsRolledBack != that.IsRolledBack {
 		return false
+	}
+	if len(this.WitnessSets) != len(that.WitnessSets) {
+		return false
+	}
+	for i, vx := range this.WitnessSets {
+		vy := that.WitnessSets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &WitnessSet{}
+			}
+			if q == nil {
+				q = &WitnessSet{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -604,6 +628,18 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WitnessSets) > 0 {
+		for iNdEx := len(m.WitnessSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WitnessSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.IsRolledBack {
 		i--
@@ -959,6 +995,12 @@ func (m *StoreReport) SizeVT() (n int) {
 	}
 	if m.IsRolledBack {
 		n += 2
+	}
+	if len(m.WitnessSets) > 0 {
+		for _, e := range m.WitnessSets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1494,40 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessSets = append(m.WitnessSets, &WitnessSet{})
+			if err := m.WitnessSets[len(m.WitnessSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

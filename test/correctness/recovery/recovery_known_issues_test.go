@@ -322,6 +322,7 @@ func forkIndex(t *testing.T) (f *fixture.Fixture, voters []int, kept, absent []s
 	}
 	others := slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(voters, nodeIndex) })
 	f.Kill(others...) // They have cached the routes of the later ranges.
+	f.EraseWitnessFiles(others...)
 	f.Start(slices.Concat(others, majority)...)
 	f.Attest(majority...) // The attestation is false.
 	f.WaitUntilReadable(deleted)
@@ -397,6 +398,7 @@ func recoverForkedControl(t *testing.T, isForkRecorded bool) (report recovery.Re
 	}
 	createBuckets(1, 50)
 	f.CrashAndRestore(copies)
+	f.EraseWitnessFiles(f.ListNodes()...)
 	f.Start(slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return slices.Contains(minority, nodeIndex) })...)
 	f.Attest(slices.Concat(listVoters(0), listVoters(2))...) // The attestation is false.
 	time.Sleep(fixture.MaxLostWrites)

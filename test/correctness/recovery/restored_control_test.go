@@ -12,25 +12,36 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
 
-// The control nodes have no data drives and are all restored from copies, so their stores have no witness.
+// The control nodes have no data drives and are all restored from copies. Before release.AsyncWitnesses, their stores have no witness.
 // The index is intact, and refers to extents that the copies have not allocated.
 func TestRestoredControlNeitherSweepsNorReissuesLaterExtents(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		restartsOthers bool
 		startDelay     time.Duration
+		hasWitnesses   bool
 	}{
 		"other nodes keep running": {},
 		"all nodes restart":        {restartsOthers: true},
 		"other nodes start later":  {restartsOthers: true, startDelay: 20 * time.Second},
+		"with witnesses":           {restartsOthers: true, hasWitnesses: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := fixture.NewWithRoles(t, fixture.ControlRole, fixture.ControlRole, fixture.ControlRole, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.RolesWithoutControl)
+				options := fixture.MakeOptionsWithRoles(fixture.ControlRole, fixture.ControlRole, fixture.ControlRole, fixture.RolesWithoutControl, fixture.RolesWithoutControl, fixture.RolesWithoutControl)
+				expectedCause := "are older than other nodes remember them"
+				if !test.hasWitnesses {
+					expectedCause = control.ErrOutdated.Error()
+					options.ModifyEnvironment = func(_ int, environment *node.Environment) {
+						environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.AsyncWitnesses - 1}
+					}
+				}
+				f := fixture.New(t, options)
 				_, err := fixture.CallAdmin(f, 0, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{
 					"collection_interval": "1s", "quarantine_period": "0s", "writer_lease": "6s", "epoch_interval": "2s", "extent_max_age": "2s",
 				}})
@@ -61,7 +72,7 @@ func TestRestoredControlNeitherSweepsNorReissuesLaterExtents(t *testing.T) {
 						keys = append(keys, key)
 					}
 				}
-				if status, err := fixture.CallAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), control.ErrOutdated.Error()) {
+				if status, err := fixture.CallAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), expectedCause) {
 					t.Errorf("health is %q with error %v, expected an error that names the cause", status.Health, err)
 				}
 

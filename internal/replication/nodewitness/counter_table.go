@@ -1,0 +1,168 @@
+package nodewitness
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// maxCounterSetCount bounds the runs of which a node keeps a set. The run that was silent longest is evicted.
+	maxCounterSetCount = 1024
+	// driveTimeout after the first request for a store, a drive that has not returned its record counts as failed.
+	driveTimeout = 5 * time.Second
+)
+
+var counterMethod = rpc.NewMethod[pb.CounterRequest, pb.SyncCounterList](912, "witness.ExchangeCounters", rpc.IndexNodes|rpc.ControlNodes)
+
+// DriveRecords keeps a small record for each store on the node's data drives. Its methods may block.
+type DriveRecords interface {
+	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID.
+	ReadRecords(storeID uint64, visit func(record []byte))
+	// WriteRecord replaces the record of storeID on at least one working drive, if there is one.
+	WriteRecord(storeID uint64, record []byte)
+}
+
+// CounterTable makes a node an asynchronous witness. It keeps the last counters that each run of a store has sent, so a
+// restored store, which starts another run, overwrites no evidence. It is safe for concurrent use.
+type CounterTable struct {
+	drives DriveRecords
+
+	mutex sync.Mutex
+	// sets are indexed by run ID, and stored by store ID.
+	sets        map[uint64]counterSetEntry
+	stored      map[uint64]*storedCounters
+	recordCount uint64
+}
+
+type counterSetEntry struct {
+	*pb.SyncCounterSet
+	// recordNumber orders the entries for eviction.
+	recordNumber uint64
+}
+
+// storedCounters are those that the drives had of one store at its first request.
+type storedCounters struct {
+	counters     []*pb.SyncCounter
+	loaded       chan struct{}
+	loadDeadline time.Time
+	isWriting    bool
+}
+
+// NewCounterTable returns a table without counters in memory. drives is nil on a node without drives.
+func NewCounterTable(drives DriveRecords) *CounterTable {
+	return &CounterTable{drives: drives, sets: map[uint64]counterSetEntry{}, stored: map[uint64]*storedCounters{}}
+}
+
+// Serve answers the requests of stores until transport is closed.
+func (t *CounterTable) Serve(transport *rpc.Transport) {
+	counterMethod.Handle(transport, t.handleRequest)
+}
+
+// RecordCounters keeps set, which a response has carried. It does nothing if t or set is nil.
+func (t *CounterTable) RecordCounters(set *pb.SyncCounterSet) {
+	if t == nil || set == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry, isFound := t.sets[set.RunId]
+	if isFound && entry.Sequence >= set.Sequence {
+		return
+	}
+	if !isFound && len(t.sets) >= maxCounterSetCount {
+		oldest := slices.MinFunc(slices.Collect(maps.Values(t.sets)), func(a, b counterSetEntry) int { return cmp.Compare(a.recordNumber, b.recordNumber) })
+		delete(t.sets, oldest.RunId)
+	}
+	t.recordCount++
+	t.sets[set.RunId] = counterSetEntry{set, t.recordCount}
+}
+
+func (t *CounterTable) handleRequest(ctx context.Context, request *pb.CounterRequest) (*pb.SyncCounterList, error) {
+	t.RecordCounters(request.Published)
+	if t.drives != nil {
+		stored, err := t.loadStoredCounters(ctx, request.StoreId)
+		if err != nil {
+			return nil, err
+		}
+		for _, counter := range selectCounters(request.Published, request.StoreId) {
+			t.writeCounter(stored, counter)
+		}
+	}
+	return &pb.SyncCounterList{Counters: t.listCounters(request.StoreId)}, nil
+}
+
+// loadStoredCounters reads the drives once, and before the first write. Only the first request waits for a hung drive.
+func (t *CounterTable) loadStoredCounters(ctx context.Context, storeID uint64) (*storedCounters, error) {
+	t.mutex.Lock()
+	stored, isFound := t.stored[storeID]
+	if !isFound {
+		stored = &storedCounters{loaded: make(chan struct{}), loadDeadline: time.Now().Add(driveTimeout)}
+		t.stored[storeID] = stored
+	}
+	t.mutex.Unlock()
+	if !isFound {
+		t.drives.ReadRecords(storeID, func(record []byte) {
+			if counter := (&pb.SyncCounter{}); counter.UnmarshalVT(record) == nil {
+				t.mutex.Lock()
+				defer t.mutex.Unlock()
+				stored.counters = append(stored.counters, counter)
+			}
+		})
+		close(stored.loaded)
+	}
+	select {
+	case <-stored.loaded:
+	case <-time.After(time.Until(stored.loadDeadline)):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return stored, nil
+}
+
+// writeCounter does nothing while an earlier write of the store is in progress, so a hung drive holds one request.
+func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCounter) {
+	setWriting := func(isWriting bool) (wasWriting bool) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		wasWriting, stored.isWriting = stored.isWriting, isWriting
+		return wasWriting
+	}
+	if record, err := counter.MarshalVT(); err == nil && !setWriting(true) {
+		t.drives.WriteRecord(counter.StoreId, record)
+		setWriting(false)
+	}
+}
+
+// listCounters returns the highest counter of each run of a store.
+func (t *CounterTable) listCounters(storeID uint64) []*pb.SyncCounter {
+	var counters []*pb.SyncCounter
+	t.mutex.Lock()
+	entries := slices.Collect(maps.Values(t.sets))
+	if stored := t.stored[storeID]; stored != nil {
+		counters = slices.Clone(stored.counters)
+	}
+	t.mutex.Unlock()
+	for _, entry := range entries {
+		counters = append(counters, selectCounters(entry.SyncCounterSet, storeID)...)
+	}
+	slices.SortFunc(counters, func(a, b *pb.SyncCounter) int {
+		return cmp.Or(cmp.Compare(a.RunNumber, b.RunNumber), cmp.Compare(a.RunId, b.RunId), cmp.Compare(b.SyncCount, a.SyncCount))
+	})
+	return slices.CompactFunc(counters, func(a, b *pb.SyncCounter) bool { return a.RunId == b.RunId })
+}
+
+// selectCounters returns the counters of one store in set, which may be nil.
+func selectCounters(set *pb.SyncCounterSet, storeID uint64) []*pb.SyncCounter {
+	var list pb.SyncCounterList
+	if list.UnmarshalVT(set.GetCounters()) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(list.Counters, func(counter *pb.SyncCounter) bool { return counter.StoreId != storeID })
+}
