@@ -18,7 +18,7 @@ import (
 // it counts as stopped.
 func (s *Snapshot) CheckStop(targets Targets) []string {
 	after := s.withStopped(targets)
-	reasons := after.listAvailabilityRisks(targets)
+	reasons := append(after.listAvailabilityRisks(targets), s.listWitnessStopRisks(targets)...)
 	for _, short := range after.listShortSets() {
 		reasons = append(reasons, formatVoterShortage(short.name, after.countLiveVoters(short.replicaSet)))
 	}
@@ -141,7 +141,7 @@ func (s *Snapshot) listShortSets() (sets []namedSet) {
 	return sets
 }
 
-// listAvailabilityRisks returns all reasons of CheckStop, except those of listShortSets.
+// listAvailabilityRisks returns all reasons of CheckStop, except those of listShortSets and of listWitnessStopRisks.
 func (s *Snapshot) listAvailabilityRisks(targets Targets) []string {
 	var reasons []string
 	margin := erasure.MaxWidth
@@ -163,6 +163,8 @@ func (s *Snapshot) listAvailabilityRisks(targets Targets) []string {
 	}
 	if !slices.ContainsFunc(s.listSortedNodes(), isLiveGateway) {
 		reasons = append(reasons, "no gateway would run")
+	} else if !slices.ContainsFunc(s.listSortedNodes(), s.isServingGateway) {
+		reasons = append(reasons, "no gateway with the active master key would run")
 	}
 	return slices.Concat(reasons, s.listIndexSpaceRisks(), s.listFailedLinks(), s.listAssignedVoterRisks(targets))
 }
@@ -214,6 +216,11 @@ func isLiveGateway(node *clusterpb.Node) bool {
 	return node.Roles.GetGateway() && cluster.IsInService(node)
 }
 
+// isServingGateway does not count a gateway that has the active master key only in memory, because its restart loses that.
+func (s *Snapshot) isServingGateway(node *clusterpb.Node) bool {
+	return isLiveGateway(node) && (s.MasterKey == nil || s.describeKeyProblem(node) == "")
+}
+
 // findProvedSlots returns the online slots of group whose contents its summary describes. A slot
 // that was replaced after control built the summary is not yet missing in it.
 func (s *Snapshot) findProvedSlots(group *clusterpb.Group) erasure.SlotSet {
@@ -258,7 +265,7 @@ func (s *Snapshot) CheckRemove(targets Targets) []string {
 	return append(s.ListRemainingAssignments(targets), s.ListDataLossRisks(targets)...)
 }
 
-// ListRemainingAssignments describes the slots, the former slots and the replicas that the targets hold.
+// ListRemainingAssignments describes the slots, the former slots, the replicas and the registers that the targets hold.
 func (s *Snapshot) ListRemainingAssignments(targets Targets) []string {
 	var assignments []string
 	for driveID, slotCount := range schedule.CountSlots(s.Map) {
@@ -280,6 +287,9 @@ func (s *Snapshot) ListRemainingAssignments(targets Targets) []string {
 		if s.IndexSurvey.hasMember(nodeID) || s.findCell(nodeID) != nil {
 			assignments = append(assignments, node.Name+" holds index replicas")
 		}
+		if s.isWitness(nodeID) {
+			assignments = append(assignments, node.Name+" holds registers as a witness of other nodes' stores")
+		}
 	}
 	return sortUnique(assignments)
 }
@@ -295,7 +305,7 @@ func (s *Snapshot) findCell(nodeID uint32) *clusterpb.Cell {
 }
 
 // ListDataLossRisks requires that the hardware that is online now, without the targets, can read every
-// object and form every quorum to which the targets may contribute. Other offline hardware does not
+// object, form every quorum to which the targets may contribute, and serve clients. Other offline hardware does not
 // count, because it may never return.
 func (s *Snapshot) ListDataLossRisks(targets Targets) []string {
 	var risks []string
@@ -304,6 +314,11 @@ func (s *Snapshot) ListDataLossRisks(targets Targets) []string {
 	}
 	for _, surveyed := range s.listTiers() {
 		risks = append(risks, s.listQuorumLossRisks(surveyed, targets)...)
+	}
+	risks = append(risks, s.withStopped(targets).listBlockedStores(targets, (*Survey).listWitnessSets)...)
+	gateways := slices.DeleteFunc(s.listSortedNodes(), func(node *clusterpb.Node) bool { return !s.isServingGateway(node) })
+	if len(gateways) > 0 && !slices.ContainsFunc(gateways, func(node *clusterpb.Node) bool { return !targets.containsNode(node.Id) }) {
+		risks = append(risks, "the targets are the last gateways that can serve")
 	}
 	return sortUnique(risks)
 }

@@ -18,8 +18,9 @@ import (
 const stopRequestPeriod = 2 * time.Minute
 
 // PlanStop returns the next change toward the approval of CheckStop, or nil, and the steps that are then pending: spares
-// take the targets' votes, and the extents that were open before a node went down are sealed. It returns neither if
-// those steps would not suffice. No change lowers a margin or a voter count, and CheckStop alone approves the stop.
+// take the targets' votes, stores replace them as witnesses, and the extents that were open before a node went down are
+// sealed. It returns neither if those steps would not suffice. No change lowers a margin or a voter count, and
+// CheckStop alone approves the stop.
 func (s *Snapshot) PlanStop(targets Targets) (*clusterpb.MapUpdate, []string) {
 	change := s.planHandoffs(targets)
 	prepared := s.withChange(change).withNewOpenExtents().withStopped(targets)
@@ -33,6 +34,9 @@ func (s *Snapshot) PlanStop(targets Targets) (*clusterpb.MapUpdate, []string) {
 			return nil, nil
 		}
 		steps = append(steps, "waiting for a spare to take the vote in "+short.name)
+	}
+	if len(s.listWitnessStopRisks(targets)) > 0 {
+		steps = append(steps, "waiting for the stores to choose other witnesses")
 	}
 	after := s.withStopped(targets)
 	var unprovedGroups []*clusterpb.Group
@@ -58,7 +62,8 @@ func (s *Snapshot) PlanStop(targets Targets) (*clusterpb.MapUpdate, []string) {
 	return change, sortUnique(steps)
 }
 
-// renewStopRequests keeps other requests from handing a vote to the targets between their last replica and their approval.
+// renewStopRequests keeps other requests from handing a vote to the targets between their last replica and their
+// approval. It also makes the stores choose other witnesses.
 func (s *Snapshot) renewStopRequests(targets Targets) (renewed []*clusterpb.Node) {
 	for nodeID := range targets.Nodes {
 		if node := s.Nodes[nodeID]; s.Supports(release.StopRequests) && !isStopRequested(node, s.Now.Add(stopRequestPeriod/2)) {
