@@ -325,3 +325,19 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		t.Fatalf("%d of %d records were acknowledged, expected at least half", acknowledgedCount, len(waits))
 	}
 }
+
+func TestRecoverySealWaitsForALowRepairRate(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		crashed := f.startWriter(writerConfig{})
+		var locator *clusterpb.Locator
+		for range 14 { // Each shard needs two requests.
+			locator = f.writeRecords(crashed, format.MaxRecordSize)[0].Locator
+		}
+		time.Sleep(time.Second)
+		crashWriter(crashed)
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = 64 << 10 })
+		row, err := seal.New(f.dependencies).Seal(t.Context(), locator.ExtentId)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, locator.StripeBlock+locator.UnitBlockCount)
+	})
+}

@@ -18,8 +18,6 @@ import (
 const (
 	fenceTimeout = 5 * time.Second
 	trimTimeout  = 2 * time.Second
-	// surveyTimeout bounds one read or verification of at most drive.MaxRequestBlocks.
-	surveyTimeout = 30 * time.Second
 )
 
 // Sealer seals extents whose writer cannot. journal/sealing.md derives its rules.
@@ -189,7 +187,7 @@ func (a *attempt) surveyShards(ctx context.Context, prefix cluster.Seal) *blockS
 	errs := make([]error, len(a.shards))
 	extent.RunForSlots(a.fenced, func(slot int) {
 		for start := prefix.BlockCount; start < a.fileLengths[slot] && errs[slot] == nil; start += drive.MaxRequestBlocks {
-			requestContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+			requestContext, cancel := a.withSurveyTimeout(ctx, a.shards[slot])
 			var states drive.BlockStates
 			states, errs[slot] = a.dependencies.Drives.Verify(requestContext, a.class, a.shards[slot], start, min(a.fileLengths[slot]-start, drive.MaxRequestBlocks))
 			survey.states[slot] = append(survey.states[slot], states...)
@@ -236,7 +234,7 @@ func (f *headerFinder) readHeader(ctx context.Context, block uint32) (header for
 }
 
 func (f *headerFinder) readWindow(ctx context.Context, slot int, start, count uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := f.withSurveyTimeout(ctx, f.shards[slot])
 	defer cancel()
 	blocks, err := f.dependencies.Drives.Read(ctx, f.class, f.shards[slot], start, count)
 	if err != nil {

@@ -16,7 +16,6 @@ import (
 
 const (
 	maxConcurrentSeals = 32
-	sealTimeout        = 5 * time.Minute
 	minSealRetryDelay  = 2 * pollInterval
 	maxSealRetryDelay  = time.Minute
 )
@@ -88,9 +87,8 @@ func findLastChange(clusterMap *cluster.Map, groupID uint32) uint64 {
 	return version
 }
 
+// sealExtent has no timeout of its own, because the next attempt would survey every block again.
 func (s *Service) sealExtent(ctx context.Context, extentID uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
-	defer cancel()
 	if _, err := s.config.Sealer.Seal(ctx, extentID); err != nil {
 		return err
 	}
