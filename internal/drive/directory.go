@@ -186,7 +186,7 @@ func (c *directory) buildReport() *clusterpb.DriveReport {
 	if d := c.drive; d != nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		report.Id = d.driveID
+		report.Id, report.OpeningId = d.driveID, d.openingID
 		if !c.service.config.OmitsDeviceIDs {
 			report.DeviceId = d.volume.DeviceID
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,7 @@ type drive struct {
 	filesystem pinnedFS
 	// root describes the directory when it was opened. It distinguishes the drive from a copy.
 	root      drivefs.Volume
+	openingID uint64 // As in clusterpb.DriveReport.
 	logger    *slog.Logger
 	scheduler *scheduler
 
@@ -67,7 +69,7 @@ type drive struct {
 // openDrive makes both superblock copies equal to loaded and durable.
 func openDrive(shared *environment, filesystem drivefs.FS, root drivefs.Volume, loaded superblock, staleCopy int) (*drive, error) {
 	d := &drive{
-		environment: shared, identity: loaded.identity, root: root,
+		environment: shared, identity: loaded.identity, root: root, openingID: rand.Uint64(),
 		logger:          shared.config.Logger.With("drive", fmt.Sprintf("%016x", loaded.driveID), "path", filesystem.Path()),
 		scheduler:       newScheduler(shared.config.Source),
 		superblockToken: make(chan struct{}, 1), nextSuperblockCopy: max(staleCopy, 0),

@@ -36,6 +36,9 @@ const SpareLogExtents = Release050
 // ReclaimedSlots adds the flag of a drive whose rebuilds need the space of its former slots.
 const ReclaimedSlots = Release050
 
+// DriveOpenings adds the field of a drive that changes whenever its node opens it.
+const DriveOpenings = Release060
+
 // SalvagedShards adds the record that a slot or a copy lacks only lost stripes, and the scrubs and damage hints of
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050

@@ -1969,7 +1969,8 @@ type Drive struct {
 	DeviceId        uint64                 `protobuf:"varint,9,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`              // As in DriveReport.
 	ResumesDrain    bool                   `protobuf:"varint,10,opt,name=resumes_drain,json=resumesDrain,proto3" json:"resumes_drain,omitempty"` // The drive failed in state DRAINING. False before cluster version 5.
 	// The rebuilds onto the drive do not fit unless it deletes the files of a former slot. It needs release.ReclaimedSlots.
-	LacksRebuildSpace bool `protobuf:"varint,12,opt,name=lacks_rebuild_space,json=lacksRebuildSpace,proto3" json:"lacks_rebuild_space,omitempty"`
+	LacksRebuildSpace bool   `protobuf:"varint,12,opt,name=lacks_rebuild_space,json=lacksRebuildSpace,proto3" json:"lacks_rebuild_space,omitempty"`
+	OpeningId         uint64 `protobuf:"fixed64,13,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"` // As in DriveReport. It needs release.DriveOpenings.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2081,6 +2082,13 @@ func (x *Drive) GetLacksRebuildSpace() bool {
 	return false
 }
 
+func (x *Drive) GetOpeningId() uint64 {
+	if x != nil {
+		return x.OpeningId
+	}
+	return 0
+}
+
 // DriveReport is a node's view of one configured drive directory.
 type DriveReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2095,8 +2103,10 @@ type DriveReport struct {
 	MountPoint     bool                   `protobuf:"varint,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Drives of one machine with the same nonzero device_id fail together. It is zero if the device is
 	// unknown, and in a development cluster.
-	DeviceId      uint64        `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	FormerSlots   []*FormerSlot `protobuf:"bytes,12,rep,name=former_slots,json=formerSlots,proto3" json:"former_slots,omitempty"` // As of the last sweep.
+	DeviceId    uint64        `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	FormerSlots []*FormerSlot `protobuf:"bytes,12,rep,name=former_slots,json=formerSlots,proto3" json:"former_slots,omitempty"` // As of the last sweep.
+	// It changes whenever the node opens the drive, whose files may then be those of an older copy. Zero before release 0.6.0.
+	OpeningId     uint64 `protobuf:"fixed64,13,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2206,6 +2216,13 @@ func (x *DriveReport) GetFormerSlots() []*FormerSlot {
 		return x.FormerSlots
 	}
 	return nil
+}
+
+func (x *DriveReport) GetOpeningId() uint64 {
+	if x != nil {
+		return x.OpeningId
+	}
+	return 0
 }
 
 // FormerSlot describes the shard files that a drive keeps of a slot that belongs to another drive.
@@ -5626,7 +5643,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\bR\agateway\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\bR\x05index\x12\x18\n" +
 	"\astorage\x18\x03 \x01(\bR\astorage\x12\x18\n" +
-	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xae\x03\n" +
+	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xcd\x03\n" +
 	"\x05Drive\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
@@ -5640,14 +5657,16 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tdevice_id\x18\t \x01(\x04R\bdeviceId\x12#\n" +
 	"\rresumes_drain\x18\n" +
 	" \x01(\bR\fresumesDrain\x12.\n" +
-	"\x13lacks_rebuild_space\x18\f \x01(\bR\x11lacksRebuildSpace\":\n" +
+	"\x13lacks_rebuild_space\x18\f \x01(\bR\x11lacksRebuildSpace\x12\x1d\n" +
+	"\n" +
+	"opening_id\x18\r \x01(\x06R\topeningId\":\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xe3\x02\n" +
+	"\aREMOVED\x10\x03\"\x82\x03\n" +
 	"\vDriveReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -5662,7 +5681,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"mountPoint\x12\x1b\n" +
 	"\tdevice_id\x18\n" +
 	" \x01(\x04R\bdeviceId\x12?\n" +
-	"\fformer_slots\x18\f \x03(\v2\x1c.tristore.cluster.FormerSlotR\vformerSlots\"~\n" +
+	"\fformer_slots\x18\f \x03(\v2\x1c.tristore.cluster.FormerSlotR\vformerSlots\x12\x1d\n" +
+	"\n" +
+	"opening_id\x18\r \x01(\x06R\topeningId\"~\n" +
 	"\n" +
 	"FormerSlot\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +

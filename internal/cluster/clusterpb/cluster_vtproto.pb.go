@@ -442,6 +442,7 @@ func (m *Drive) CloneVT() *Drive {
 	r.DeviceId = m.DeviceId
 	r.ResumesDrain = m.ResumesDrain
 	r.LacksRebuildSpace = m.LacksRebuildSpace
+	r.OpeningId = m.OpeningId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -468,6 +469,7 @@ func (m *DriveReport) CloneVT() *DriveReport {
 	r.Slow = m.Slow
 	r.MountPoint = m.MountPoint
 	r.DeviceId = m.DeviceId
+	r.OpeningId = m.OpeningId
 	if rhs := m.FormerSlots; rhs != nil {
 		tmpContainer := make([]*FormerSlot, len(rhs))
 		for k, v := range rhs {
@@ -2217,6 +2219,9 @@ func (this *Drive) EqualVT(that *Drive) bool {
 	if this.LacksRebuildSpace != that.LacksRebuildSpace {
 		return false
 	}
+	if this.OpeningId != that.OpeningId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2279,6 +2284,9 @@ func (this *DriveReport) EqualVT(that *DriveReport) bool {
 				return false
 			}
 		}
+	}
+	if this.OpeningId != that.OpeningId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5254,6 +5262,12 @@ func (m *Drive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpeningId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpeningId))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.LacksRebuildSpace {
 		i--
 		if m.LacksRebuildSpace {
@@ -5364,6 +5378,12 @@ func (m *DriveReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpeningId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpeningId))
+		i--
+		dAtA[i] = 0x69
 	}
 	if len(m.FormerSlots) > 0 {
 		for iNdEx := len(m.FormerSlots) - 1; iNdEx >= 0; iNdEx-- {
@@ -9014,6 +9034,9 @@ func (m *Drive) SizeVT() (n int) {
 	if m.LacksRebuildSpace {
 		n += 2
 	}
+	if m.OpeningId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9061,6 +9084,9 @@ func (m *DriveReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OpeningId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14041,6 +14067,16 @@ func (m *Drive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksRebuildSpace = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningId", wireType)
+			}
+			m.OpeningId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpeningId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14336,6 +14372,16 @@ func (m *DriveReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningId", wireType)
+			}
+			m.OpeningId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpeningId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

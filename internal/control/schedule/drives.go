@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // capacityTolerance is the relative change of a drive's capacity that does not update the map.
@@ -57,7 +58,11 @@ func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.Drive
 	}
 	capacityChange := math.Abs(float64(report.CapacityBytes) - float64(current.GetCapacityBytes()))
 	lacksRebuildSpace := p.lacksRebuildSpace(report)
-	if current != nil && current.NodeId == node.Id && current.Path == report.Path && current.Full == report.Full &&
+	var openingID uint64
+	if p.Map.Supports(release.DriveOpenings) {
+		openingID = report.OpeningId
+	}
+	if current != nil && current.NodeId == node.Id && current.Path == report.Path && current.Full == report.Full && current.OpeningId == openingID &&
 		current.MountPoint == report.MountPoint && current.DeviceId == report.DeviceId && current.LacksRebuildSpace == lacksRebuildSpace &&
 		current.State != clusterpb.Drive_FAILED && capacityChange <= capacityTolerance*float64(current.CapacityBytes) {
 		return
@@ -65,7 +70,7 @@ func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.Drive
 	next := &clusterpb.Drive{
 		ModifiedVersion: current.GetModifiedVersion(), Id: report.Id, NodeId: node.Id, Path: report.Path,
 		CapacityBytes: report.CapacityBytes, Full: report.Full, MountPoint: report.MountPoint, DeviceId: report.DeviceId,
-		LacksRebuildSpace: lacksRebuildSpace,
+		LacksRebuildSpace: lacksRebuildSpace, OpeningId: openingID,
 	}
 	if current.GetState() == clusterpb.Drive_DRAINING || current.GetResumesDrain() {
 		next.State = clusterpb.Drive_DRAINING

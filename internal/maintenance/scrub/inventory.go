@@ -37,8 +37,8 @@ const (
 // groupInventory is what the last inventory of a group left for the next.
 type groupInventory struct {
 	dueTime          time.Time
-	driveIDs         []uint64        // In the last map.
-	online           erasure.SlotSet // In the last map.
+	lastMap          *cluster.Map    // Of followMap.
+	online           erasure.SlotSet // In lastMap.
 	returned         erasure.SlotSet // Came online after the last inventory.
 	probedSealMs     map[int]int64   // By slot: the newest seal at its last probe.
 	lostRecordCounts map[uint64]int  // By unrecoverable extent, once its records were reported.
@@ -46,10 +46,16 @@ type groupInventory struct {
 
 func (s *Scrubber) runInventories(ctx context.Context) {
 	inventories := map[uint32]*groupInventory{}
+	lastMap := s.config.Source.Map()
 	hasAnyDriveReturned := func(clusterMap *cluster.Map) (hasReturned bool) {
 		for groupID, inventory := range inventories {
 			hasReturned = inventory.followMap(clusterMap, groupID) || hasReturned
 		}
+		// A group has no entry before the first round after its maintainer has started or changed.
+		for _, groupID := range clusterMap.ListMaintainedGroups(s.config.NodeID) {
+			hasReturned = hasReturned || inventories[groupID] == nil && !findReturnedSlots(lastMap, clusterMap, groupID).IsEmpty()
+		}
+		lastMap = clusterMap
 		return hasReturned
 	}
 	for s.waitForRound(ctx, inventoryRoundsPerPeriod, hasAnyDriveReturned) {
@@ -58,7 +64,7 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 		lostRecordCount := 0
 		for _, groupID := range groupIDs {
 			if inventories[groupID] == nil {
-				inventories[groupID] = &groupInventory{probedSealMs: map[int]int64{}}
+				inventories[groupID] = &groupInventory{lastMap: &cluster.Map{}, probedSealMs: map[int]int64{}}
 			}
 			inventory := inventories[groupID]
 			if inventory.followMap(s.config.Source.Map(), groupID); !time.Now().Before(inventory.dueTime) {
@@ -73,19 +79,23 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 	}
 }
 
-// followMap makes the inventory due, and returns true, if a drive of the group has come online. It
-// may have returned with an old or a damaged filesystem. The replacement of a lost drive has not returned: repair writes all its files.
-func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
-	group := clusterMap.Groups[groupID]
-	online := clusterMap.FindOnlineSlots(group)
-	returned := online.Subtract(i.online)
-	for slot, driveID := range i.driveIDs {
-		if driveID != group.DriveIds[slot] {
-			returned = returned.Without(slot)
+// findReturnedSlots returns the slots of a group whose drives have come online, or were opened again, since the map earlier.
+// Such a drive may have an old or a damaged filesystem. The replacement of a lost drive has not returned: repair writes all its files.
+func findReturnedSlots(earlier, current *cluster.Map, groupID uint32) (returned erasure.SlotSet) {
+	group, earlierIDs := current.Groups[groupID], earlier.Groups[groupID].GetDriveIds()
+	for slot := range current.FindOnlineSlots(group).All() {
+		driveID := group.DriveIds[slot]
+		if earlierIDs == nil || earlierIDs[slot] == driveID && (!earlier.IsDriveOnline(driveID) || earlier.Drives[driveID].OpeningId != current.Drives[driveID].OpeningId) {
+			returned = returned.With(slot)
 		}
 	}
-	i.driveIDs = group.DriveIds
-	i.online = online
+	return returned
+}
+
+// followMap makes the inventory due, and returns true, if a drive of the group has returned.
+func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
+	returned := findReturnedSlots(i.lastMap, clusterMap, groupID)
+	i.lastMap, i.online = clusterMap, clusterMap.FindOnlineSlots(clusterMap.Groups[groupID])
 	if returned.IsEmpty() {
 		return false
 	}
@@ -110,16 +120,20 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	}
 	fileLengths, listErr := s.listFileLengths(ctx, groupID, rows)
 	failures := []error{listErr}
-	hasDriveReturned := !inventory.returned.IsEmpty()
+	returned, probedSealMs := inventory.returned, maps.Clone(inventory.probedSealMs)
 	slices.SortFunc(rows, func(a, b *clusterpb.Extent) int { return cmp.Compare(b.SealedMs, a.SealedMs) })
 	for slot, lengths := range fileLengths {
 		if lengths != nil {
 			failures = append(failures, s.probeNewestFiles(ctx, inventory, rows, slot, lengths))
 		}
 	}
-	lostRecordCounts := map[uint64]int{}
+	lostRecordCounts, isRecorded := map[uint64]int{}, true
 	for _, row := range rows {
-		failures = append(failures, s.compareFileLengths(ctx, row, fileLengths), s.checkSalvagedShards(ctx, row, fileLengths, hasDriveReturned))
+		err := s.compareFileLengths(ctx, row, fileLengths)
+		if isRecorded = isRecorded && err == nil; !errors.Is(err, cluster.ErrRevisionMismatch) {
+			failures = append(failures, err)
+		}
+		failures = append(failures, s.checkSalvagedShards(ctx, row, fileLengths, !returned.IsEmpty()))
 		if !row.Unrecoverable || row.State == clusterpb.Extent_QUARANTINED {
 			continue
 		}
@@ -133,7 +147,9 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 		}
 	}
 	inventory.lostRecordCounts = lostRecordCounts
-	if listErr == nil {
+	if !isRecorded { // The next round repeats the listings and the probes.
+		inventory.returned, inventory.probedSealMs = returned, probedSealMs
+	} else if listErr == nil {
 		period := cluster.Duration(s.config.Source.Map().Settings().ScrubPeriodMs)
 		inventory.dueTime = time.Now().Add(min(time.Duration(len(rows))*inventoryIntervalPerExtent, period/4))
 	}
@@ -252,9 +268,7 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		// After any change of the row, such as its deletion, the next inventory looks again.
 		marked := row.CloneVT()
 		marked.SetMissingSlots(marked.MissingSlots().Union(damaged))
-		if _, err := s.config.Table.UpdateExtent(ctx, marked); errors.Is(err, cluster.ErrRevisionMismatch) {
-			return nil
-		} else if err != nil {
+		if _, err := s.config.Table.UpdateExtent(ctx, marked); err != nil {
 			return fmt.Errorf("mark slots %v of extent %#x missing: %w", damaged, row.Id, err)
 		}
 		s.logDamage(row, damaged)

@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -231,6 +232,30 @@ func TestReturningDriveIsListedAtOnce(t *testing.T) {
 		f.setNodeDown(5, false)
 		time.Sleep(5 * time.Second)
 		f.requireState(false, 5)
+	})
+}
+
+// conflictingTable changes a row before its first update, as a report of garbage can.
+type conflictingTable struct {
+	*extenttest.Table
+	once sync.Once
+}
+
+func (c *conflictingTable) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
+	c.once.Do(func() { c.ReportGarbage([]*clusterpb.ExtentBytes{{ExtentId: row.Id, Bytes: 1}}) })
+	return c.Table.UpdateExtent(ctx, row)
+}
+
+func TestInventoryRepeatsItsProbesAfterAConflict(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.flipBit(4, f.getRow().BlockCount-1)
+		clusterMap := f.Source.Map()
+		t.Cleanup(Start(Config{
+			NodeID: clusterMap.GroupMaintainer(clusterMap.Groups[1]), Source: f.Source, Table: &conflictingTable{Table: f.table}, Drives: f.Client,
+			Reader: f.reader, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		}).Close)
+		time.Sleep(150 * time.Second)
+		f.requireState(false, 4)
 	})
 }
 
