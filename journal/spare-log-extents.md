@@ -58,5 +58,5 @@ The tests are in `test/correctness/undelete/log_without_control_test.go`.
 
 - The log of a range stops when all its voters have used their spares, or have restarted, in one outage of control.
 - A hand-off takes 5 s after the write that failed, so the recovery point can then be older than 10 s. Health shows it.
-- A written spare counts as empty for the guards until its seal: 2 s after control returns, or `writer_lease` if its writer has died.
+- A written spare counts as empty for the guards until its seal: 2 s after control returns, or `writer_lease` if its writer has died. [That is fixed](bug-written-spare-counted-as-empty.md).
 - Each index store causes about 320 commands a day in control, and 96 rows in quarantine, by calculation. It reads three rows every 15 s, to find the spares that were sealed while control did not hear it.

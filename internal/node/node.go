@@ -275,6 +275,7 @@ func (n *Node) buildReport() controlclient.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
+	report.HasWrittenSpare = n.indexBackup.HasWrittenSpare() || n.controlBackup.HasWrittenSpare()
 	report.JobFailures = n.jobFailures.List()
 	report.SlowSites = n.peers.ListSlowSites()
 	report.SlowNodeIDs = n.peers.ListSlowNodes()

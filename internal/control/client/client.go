@@ -68,8 +68,8 @@ type Report struct {
 	SlowSites, SlowNodeIDs []uint32
 	// JobFailures is that of controlpb.HeartbeatRequest.
 	JobFailures []string
-	// HasRecoveryFence is that of controlpb.HeartbeatRequest.
-	HasRecoveryFence bool
+	// HasRecoveryFence and HasWrittenSpare are those of controlpb.HeartbeatRequest.
+	HasRecoveryFence, HasWrittenSpare bool
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	IndexSpace                   *controlpb.IndexSpace

@@ -119,6 +119,7 @@ func (c *Client) sendHeartbeat() error {
 		request.RecoveryLagMs = report.RecoveryLagMs
 		request.PartialProgress = report.PartialProgress
 		request.HasRecoveryFence = report.HasRecoveryFence
+		request.HasWrittenSpare = report.HasWrittenSpare
 		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)

@@ -1344,6 +1344,7 @@ type HeartbeatRequest struct {
 	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
 	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
 	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
+	HasWrittenSpare  bool             `protobuf:"varint,181,opt,name=has_written_spare,json=hasWrittenSpare,proto3" json:"has_written_spare,omitempty"`   // A spare extent of writer_id has taken appends, and has no seal. False before release 0.6.0.
 	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
 	Keys             *KeyReport       `protobuf:"bytes,76,opt,name=keys,proto3" json:"keys,omitempty"`                                                    // From gateway and control nodes.
 	unknownFields    protoimpl.UnknownFields
@@ -1572,6 +1573,13 @@ func (x *HeartbeatRequest) GetPartialProgress() *PartialProgress {
 func (x *HeartbeatRequest) GetHasRecoveryFence() bool {
 	if x != nil {
 		return x.HasRecoveryFence
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetHasWrittenSpare() bool {
+	if x != nil {
+		return x.HasWrittenSpare
 	}
 	return false
 }
@@ -2676,7 +2684,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
 	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\x12.\n" +
-	"\x13index_replica_count\x18n \x01(\rR\x11indexReplicaCount\"\xc4\n" +
+	"\x13index_replica_count\x18n \x01(\rR\x11indexReplicaCount\"\xf1\n" +
 	"\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
@@ -2713,7 +2721,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\fjob_failures\x18_ \x03(\tR\vjobFailures\x12 \n" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12L\n" +
 	"\x10partial_progress\x18F \x01(\v2!.tristore.control.PartialProgressR\x0fpartialProgress\x12,\n" +
-	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12=\n" +
+	"\x12has_recovery_fence\x18K \x01(\bR\x10hasRecoveryFence\x12+\n" +
+	"\x11has_written_spare\x18\xb5\x01 \x01(\bR\x0fhasWrittenSpare\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpace\x12/\n" +
 	"\x04keys\x18L \x01(\v2\x1b.tristore.control.KeyReportR\x04keysB\x10\n" +

@@ -462,6 +462,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Partitioned = m.Partitioned
 	r.PartialProgress = m.PartialProgress.CloneVT()
 	r.HasRecoveryFence = m.HasRecoveryFence
+	r.HasWrittenSpare = m.HasWrittenSpare
 	r.IndexSpace = m.IndexSpace.CloneVT()
 	r.Keys = m.Keys.CloneVT()
 	if rhs := m.Drives; rhs != nil {
@@ -1704,6 +1705,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		}
 	}
 	if this.MeasuredTimeNs != that.MeasuredTimeNs {
+		return false
+	}
+	if this.HasWrittenSpare != that.HasWrittenSpare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3322,6 +3326,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasWrittenSpare {
+		i--
+		if m.HasWrittenSpare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MeasuredTimeNs != 0 {
 		i -= 8
@@ -5107,6 +5123,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.MeasuredTimeNs != 0 {
 		n += 10
+	}
+	if m.HasWrittenSpare {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8705,6 +8724,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MeasuredTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWrittenSpare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWrittenSpare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

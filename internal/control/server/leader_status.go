@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -83,8 +82,29 @@ func recordOpenEpoch(status *controlpb.Status, row *clusterpb.Extent, isAbandone
 	status.OpenEpochs[groupID] = epochs
 }
 
+// findWritersWithEmptySpares returns the writers whose current heartbeats state that. Any other may have lost control, and written one.
+func (l *liveness) findWritersWithEmptySpares() map[uint64]bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	writerIDs := map[uint64]bool{}
+	for _, record := range l.nodes {
+		writerIDs[record.heartbeat.WriterId] = !record.heartbeat.HasWrittenSpare && time.Since(record.receivedAt) < 3*control.MaxHeartbeatInterval
+	}
+	return writerIDs
+}
+
+// countSparesAsWritten returns a copy of summary in which the spares are ordinary open extents, which the guards protect.
+func countSparesAsWritten(summary *clusterpb.GroupSummary) *clusterpb.GroupSummary {
+	summary = summary.CloneVT()
+	for _, class := range summary.Classes {
+		class.IsSpare = false
+	}
+	return summary
+}
+
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*controlpb.Status, error) {
 	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID(), ClusterTimeMs: time.Duration(l.timeSource.ReadNs()).Milliseconds()}
+	idleWriters, hasWrittenSpare := l.liveness.findWritersWithEmptySpares(), map[uint32]bool{}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
 		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
 			return err
@@ -93,7 +113,11 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 			if isAbandoned {
 				status.AbandonedExtentCount++
 			}
-			if lister.Map.Supports(release.DownEpochs) && !row.IsSpare && !row.HasProvisionalSeal {
+			isEmpty := row.IsSpare && idleWriters[row.WriterId]
+			if row.IsSpare && !isEmpty {
+				hasWrittenSpare[cluster.ExtentGroupID(row.Id)] = true
+			}
+			if lister.Map.Supports(release.DownEpochs) && !isEmpty && !row.HasProvisionalSeal {
 				recordOpenEpoch(status, row, isAbandoned)
 			}
 		})
@@ -104,7 +128,12 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	observation := l.buildObservation()
 	status.MapVersion = observation.Map.Version
 	status.WallTimeMs = time.Duration(l.timeSource.readWallTimeNs(observation.Map)).Milliseconds()
-	status.Groups = slices.Collect(maps.Values(observation.Summaries))
+	for groupID, summary := range observation.Summaries {
+		if hasWrittenSpare[groupID] {
+			summary = countSparesAsWritten(summary)
+		}
+		status.Groups = append(status.Groups, summary)
+	}
 	if overdueWork := l.overdueWork.Load(); overdueWork != nil && observation.Map.Supports(release.OverdueWork) {
 		status.OverdueWork = *overdueWork
 	}

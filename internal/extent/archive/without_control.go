@@ -19,7 +19,12 @@ const probeTimeout = 2 * time.Second
 // SealDueExtents. It is safe for concurrent use.
 func (w *Writer) HasWritableExtent() bool { return w.hasWritableExtent.Load() }
 
+// HasWrittenSpare reports whether an extent that control takes for an empty spare may have a stripe. It is safe for concurrent use.
+func (w *Writer) HasWrittenSpare() bool { return w.hasWrittenSpare.Load() }
+
 func (w *Writer) assessExtents() {
+	isSpare := func(e *openExtent) bool { return e != nil && e.row.IsSpare }
+	w.hasWrittenSpare.Store(isSpare(w.current) || slices.ContainsFunc(w.retired, isSpare))
 	clusterMap := w.config.Source.Map()
 	w.hasWritableExtent.Store(w.current != nil ||
 		slices.ContainsFunc(w.retired, func(e *openExtent) bool { return w.canResumeExtent(clusterMap, e, nil) }) ||
@@ -47,6 +52,7 @@ func (w *Writer) openWithoutControl(ctx context.Context) bool {
 	}
 	for _, row := range spares {
 		if w.canStartExtent(clusterMap, row, silent) && w.spares.takeRow(row) && w.startExtent(row, w.MayUseReserve, silent[row.Id]) == nil {
+			w.hasWrittenSpare.Store(true)
 			return true
 		}
 	}

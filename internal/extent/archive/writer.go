@@ -74,6 +74,7 @@ type Writer struct {
 
 	spares            sparePool
 	hasWritableExtent atomic.Bool
+	hasWrittenSpare   atomic.Bool
 }
 
 type openExtent struct {

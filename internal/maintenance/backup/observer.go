@@ -98,6 +98,9 @@ func (s *Service) CanArchive() bool { return s.config.IsControlConnected() }
 // HasLogExtent implements replication.ChangeObserver.
 func (s *Service) HasLogExtent() bool { return s.logWriter.HasWritableExtent() }
 
+// HasWrittenSpare reports whether the log is in a spare extent that has no seal.
+func (s *Service) HasWrittenSpare() bool { return s.logWriter.HasWrittenSpare() }
+
 // DrainRecords implements replication.ChangeObserver.
 func (s *Service) DrainRecords(ctx context.Context, host *replication.Host) error {
 	rows, err := host.ReadObserverRows()
