@@ -75,6 +75,9 @@ const ExtentTombstones = Release050
 // EarlyTombstones adds the method drive.CreateTombstone.
 const EarlyTombstones = Release060
 
+// QuarantineHolds adds the holds of running undelete commands to the header.
+const QuarantineHolds = Release060
+
 // DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.
 const DownEpochs = Release050
 

@@ -229,7 +229,7 @@ func (x Node_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_State.Descriptor instead.
 func (Node_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Drive_State int32
@@ -281,7 +281,7 @@ func (x Drive_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drive_State.Descriptor instead.
 func (Drive_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Group_State int32
@@ -330,7 +330,7 @@ func (x Group_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Group_State.Descriptor instead.
 func (Group_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Bucket_State int32
@@ -376,7 +376,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Inventory_Format int32
@@ -422,7 +422,7 @@ func (x Inventory_Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inventory_Format.Descriptor instead.
 func (Inventory_Format) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Extent_State int32
@@ -471,7 +471,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type ErasureReport_Kind int32
@@ -532,7 +532,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -929,9 +929,10 @@ type Header struct {
 	// It needs cluster version 5.
 	MayHaveLogGaps bool `protobuf:"varint,90,opt,name=may_have_log_gaps,json=mayHaveLogGaps,proto3" json:"may_have_log_gaps,omitempty"`
 	// The map version of the last reset of the cluster time, or zero. It needs cluster version 6.
-	TimeEpoch     uint64 `protobuf:"varint,91,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeEpoch       uint64            `protobuf:"varint,91,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
+	QuarantineHolds []*QuarantineHold `protobuf:"bytes,170,rep,name=quarantine_holds,json=quarantineHolds,proto3" json:"quarantine_holds,omitempty"` // It needs release.QuarantineHolds.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1181,6 +1182,74 @@ func (x *Header) GetTimeEpoch() uint64 {
 	return 0
 }
 
+func (x *Header) GetQuarantineHolds() []*QuarantineHold {
+	if x != nil {
+		return x.QuarantineHolds
+	}
+	return nil
+}
+
+// QuarantineHold keeps the extents that were quarantined from since_ms on, while an undelete runs. Its times are cluster times.
+type QuarantineHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	SinceMs       int64                  `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	RenewedMs     int64                  `protobuf:"varint,3,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"` // It ends cluster.QuarantineHoldLease after this time.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineHold) Reset() {
+	*x = QuarantineHold{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineHold) ProtoMessage() {}
+
+func (x *QuarantineHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineHold.ProtoReflect.Descriptor instead.
+func (*QuarantineHold) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuarantineHold) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *QuarantineHold) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *QuarantineHold) GetRenewedMs() int64 {
+	if x != nil {
+		return x.RenewedMs
+	}
+	return 0
+}
+
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
 type RecoveredSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,7 +1262,7 @@ type RecoveredSpan struct {
 
 func (x *RecoveredSpan) Reset() {
 	*x = RecoveredSpan{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1274,7 @@ func (x *RecoveredSpan) String() string {
 func (*RecoveredSpan) ProtoMessage() {}
 
 func (x *RecoveredSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1287,7 @@ func (x *RecoveredSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredSpan.ProtoReflect.Descriptor instead.
 func (*RecoveredSpan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveredSpan) GetStartKey() []byte {
@@ -1254,7 +1323,7 @@ type DanglingEntries struct {
 
 func (x *DanglingEntries) Reset() {
 	*x = DanglingEntries{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1335,7 @@ func (x *DanglingEntries) String() string {
 func (*DanglingEntries) ProtoMessage() {}
 
 func (x *DanglingEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1348,7 @@ func (x *DanglingEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DanglingEntries.ProtoReflect.Descriptor instead.
 func (*DanglingEntries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DanglingEntries) GetFirstKey() []byte {
@@ -1305,7 +1374,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1386,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1399,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Site) GetName() string {
@@ -1378,7 +1447,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1459,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1472,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetRangeWriteLimit() uint32 {
@@ -1645,7 +1714,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1726,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1739,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetModifiedVersion() uint64 {
@@ -1839,7 +1908,7 @@ type Binary struct {
 
 func (x *Binary) Reset() {
 	*x = Binary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1920,7 @@ func (x *Binary) String() string {
 func (*Binary) ProtoMessage() {}
 
 func (x *Binary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1933,7 @@ func (x *Binary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binary.ProtoReflect.Descriptor instead.
 func (*Binary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Binary) GetRelease() string {
@@ -1900,7 +1969,7 @@ type Roles struct {
 
 func (x *Roles) Reset() {
 	*x = Roles{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1981,7 @@ func (x *Roles) String() string {
 func (*Roles) ProtoMessage() {}
 
 func (x *Roles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1994,7 @@ func (x *Roles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roles.ProtoReflect.Descriptor instead.
 func (*Roles) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Roles) GetGateway() bool {
@@ -1977,7 +2046,7 @@ type Drive struct {
 
 func (x *Drive) Reset() {
 	*x = Drive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2058,7 @@ func (x *Drive) String() string {
 func (*Drive) ProtoMessage() {}
 
 func (x *Drive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2071,7 @@ func (x *Drive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drive.ProtoReflect.Descriptor instead.
 func (*Drive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Drive) GetModifiedVersion() uint64 {
@@ -2113,7 +2182,7 @@ type DriveReport struct {
 
 func (x *DriveReport) Reset() {
 	*x = DriveReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2194,7 @@ func (x *DriveReport) String() string {
 func (*DriveReport) ProtoMessage() {}
 
 func (x *DriveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2207,7 @@ func (x *DriveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriveReport.ProtoReflect.Descriptor instead.
 func (*DriveReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DriveReport) GetId() uint64 {
@@ -2238,7 +2307,7 @@ type FormerSlot struct {
 
 func (x *FormerSlot) Reset() {
 	*x = FormerSlot{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2319,7 @@ func (x *FormerSlot) String() string {
 func (*FormerSlot) ProtoMessage() {}
 
 func (x *FormerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2332,7 @@ func (x *FormerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerSlot.ProtoReflect.Descriptor instead.
 func (*FormerSlot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerSlot) GetGroupId() uint32 {
@@ -2317,7 +2386,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2398,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2411,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Group) GetModifiedVersion() uint64 {
@@ -2426,7 +2495,7 @@ type FormerDrive struct {
 
 func (x *FormerDrive) Reset() {
 	*x = FormerDrive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2507,7 @@ func (x *FormerDrive) String() string {
 func (*FormerDrive) ProtoMessage() {}
 
 func (x *FormerDrive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2520,7 @@ func (x *FormerDrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
 func (*FormerDrive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FormerDrive) GetSlot() uint32 {
@@ -2481,7 +2550,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2562,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2575,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -2546,7 +2615,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2627,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2640,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -2619,7 +2688,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2700,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2713,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Revert) GetNodeId() uint32 {
@@ -2671,7 +2740,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2752,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2765,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Replacement) GetNodeId() uint32 {
@@ -2745,7 +2814,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2826,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2839,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -2933,7 +3002,7 @@ type BucketAccess struct {
 
 func (x *BucketAccess) Reset() {
 	*x = BucketAccess{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3014,7 @@ func (x *BucketAccess) String() string {
 func (*BucketAccess) ProtoMessage() {}
 
 func (x *BucketAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3027,7 @@ func (x *BucketAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketAccess.ProtoReflect.Descriptor instead.
 func (*BucketAccess) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BucketAccess) GetVersion() uint64 {
@@ -3001,7 +3070,7 @@ type PublicAccessBlock struct {
 
 func (x *PublicAccessBlock) Reset() {
 	*x = PublicAccessBlock{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3082,7 @@ func (x *PublicAccessBlock) String() string {
 func (*PublicAccessBlock) ProtoMessage() {}
 
 func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3095,7 @@ func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
 func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PublicAccessBlock) GetBlockPublicAcls() bool {
@@ -3071,7 +3140,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3152,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3165,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Feed) GetId() uint64 {
@@ -3145,7 +3214,7 @@ type NotificationRule struct {
 
 func (x *NotificationRule) Reset() {
 	*x = NotificationRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3226,7 @@ func (x *NotificationRule) String() string {
 func (*NotificationRule) ProtoMessage() {}
 
 func (x *NotificationRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3239,7 @@ func (x *NotificationRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotificationRule.ProtoReflect.Descriptor instead.
 func (*NotificationRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NotificationRule) GetId() string {
@@ -3244,7 +3313,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3325,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3338,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replication) GetId() uint64 {
@@ -3328,7 +3397,7 @@ type ReplicationRule struct {
 
 func (x *ReplicationRule) Reset() {
 	*x = ReplicationRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3409,7 @@ func (x *ReplicationRule) String() string {
 func (*ReplicationRule) ProtoMessage() {}
 
 func (x *ReplicationRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3422,7 @@ func (x *ReplicationRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationRule.ProtoReflect.Descriptor instead.
 func (*ReplicationRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicationRule) GetFilter() *LifecycleRule {
@@ -3420,7 +3489,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3501,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3514,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inventory) GetId() uint64 {
@@ -3551,7 +3620,7 @@ type ObjectLockConfiguration struct {
 
 func (x *ObjectLockConfiguration) Reset() {
 	*x = ObjectLockConfiguration{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3632,7 @@ func (x *ObjectLockConfiguration) String() string {
 func (*ObjectLockConfiguration) ProtoMessage() {}
 
 func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3645,7 @@ func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
 func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
@@ -3610,7 +3679,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3691,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3704,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tag) GetKey() string {
@@ -3677,7 +3746,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3758,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3771,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -3842,7 +3911,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3923,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3936,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -4008,7 +4077,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4089,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4102,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Role) GetTrustedKeyIds() []string {
@@ -4068,7 +4137,7 @@ type RevokedSubject struct {
 
 func (x *RevokedSubject) Reset() {
 	*x = RevokedSubject{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4149,7 @@ func (x *RevokedSubject) String() string {
 func (*RevokedSubject) ProtoMessage() {}
 
 func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4162,7 @@ func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedSubject.ProtoReflect.Descriptor instead.
 func (*RevokedSubject) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokedSubject) GetSubjectHash() uint64 {
@@ -4127,7 +4196,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4208,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4221,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Destination) GetName() string {
@@ -4224,7 +4293,7 @@ type KafkaTopic struct {
 
 func (x *KafkaTopic) Reset() {
 	*x = KafkaTopic{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4305,7 @@ func (x *KafkaTopic) String() string {
 func (*KafkaTopic) ProtoMessage() {}
 
 func (x *KafkaTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4318,7 @@ func (x *KafkaTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KafkaTopic.ProtoReflect.Descriptor instead.
 func (*KafkaTopic) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KafkaTopic) GetBrokers() []string {
@@ -4304,7 +4373,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4385,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4398,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Scope) GetBucket() string {
@@ -4444,7 +4513,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4525,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4538,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -4714,7 +4783,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4795,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4808,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -4767,7 +4836,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4848,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4861,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -4820,7 +4889,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +4901,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4914,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -4877,7 +4946,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +4958,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +4971,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -4967,7 +5036,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5048,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5061,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -5137,7 +5206,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +5218,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +5231,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -5225,7 +5294,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5306,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5319,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -5286,7 +5355,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5367,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5380,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -5372,7 +5441,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5384,7 +5453,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5397,7 +5466,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -5440,7 +5509,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5521,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5534,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -5526,7 +5595,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tMasterKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
-	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\xc0\v\n" +
+	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\x8e\f\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -5561,7 +5630,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\ffork_version\x18S \x01(\x04R\vforkVersion\x12)\n" +
 	"\x11may_have_log_gaps\x18Z \x01(\bR\x0emayHaveLogGaps\x12\x1d\n" +
 	"\n" +
-	"time_epoch\x18[ \x01(\x04R\ttimeEpoch\"g\n" +
+	"time_epoch\x18[ \x01(\x04R\ttimeEpoch\x12L\n" +
+	"\x10quarantine_holds\x18\xaa\x01 \x03(\v2 .tristore.cluster.QuarantineHoldR\x0fquarantineHolds\"Z\n" +
+	"\x0eQuarantineHold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x1d\n" +
+	"\n" +
+	"renewed_ms\x18\x03 \x01(\x03R\trenewedMs\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +
@@ -6068,7 +6143,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -6085,113 +6160,115 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*ClusterKey)(nil),              // 12: tristore.cluster.ClusterKey
 	(*MasterKey)(nil),               // 13: tristore.cluster.MasterKey
 	(*Header)(nil),                  // 14: tristore.cluster.Header
-	(*RecoveredSpan)(nil),           // 15: tristore.cluster.RecoveredSpan
-	(*DanglingEntries)(nil),         // 16: tristore.cluster.DanglingEntries
-	(*Site)(nil),                    // 17: tristore.cluster.Site
-	(*Settings)(nil),                // 18: tristore.cluster.Settings
-	(*Node)(nil),                    // 19: tristore.cluster.Node
-	(*Binary)(nil),                  // 20: tristore.cluster.Binary
-	(*Roles)(nil),                   // 21: tristore.cluster.Roles
-	(*Drive)(nil),                   // 22: tristore.cluster.Drive
-	(*DriveReport)(nil),             // 23: tristore.cluster.DriveReport
-	(*FormerSlot)(nil),              // 24: tristore.cluster.FormerSlot
-	(*Group)(nil),                   // 25: tristore.cluster.Group
-	(*FormerDrive)(nil),             // 26: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),                // 27: tristore.cluster.SlotMove
-	(*Cell)(nil),                    // 28: tristore.cluster.Cell
-	(*Revert)(nil),                  // 29: tristore.cluster.Revert
-	(*Replacement)(nil),             // 30: tristore.cluster.Replacement
-	(*Bucket)(nil),                  // 31: tristore.cluster.Bucket
-	(*BucketAccess)(nil),            // 32: tristore.cluster.BucketAccess
-	(*PublicAccessBlock)(nil),       // 33: tristore.cluster.PublicAccessBlock
-	(*Feed)(nil),                    // 34: tristore.cluster.Feed
-	(*NotificationRule)(nil),        // 35: tristore.cluster.NotificationRule
-	(*Replication)(nil),             // 36: tristore.cluster.Replication
-	(*ReplicationRule)(nil),         // 37: tristore.cluster.ReplicationRule
-	(*Inventory)(nil),               // 38: tristore.cluster.Inventory
-	(*ObjectLockConfiguration)(nil), // 39: tristore.cluster.ObjectLockConfiguration
-	(*Tag)(nil),                     // 40: tristore.cluster.Tag
-	(*LifecycleRule)(nil),           // 41: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),               // 42: tristore.cluster.AccessKey
-	(*Role)(nil),                    // 43: tristore.cluster.Role
-	(*RevokedSubject)(nil),          // 44: tristore.cluster.RevokedSubject
-	(*Destination)(nil),             // 45: tristore.cluster.Destination
-	(*KafkaTopic)(nil),              // 46: tristore.cluster.KafkaTopic
-	(*Scope)(nil),                   // 47: tristore.cluster.Scope
-	(*Extent)(nil),                  // 48: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 49: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 50: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 51: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 52: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 53: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 54: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 55: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 56: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 57: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 58: tristore.cluster.ClockStep
+	(*QuarantineHold)(nil),          // 15: tristore.cluster.QuarantineHold
+	(*RecoveredSpan)(nil),           // 16: tristore.cluster.RecoveredSpan
+	(*DanglingEntries)(nil),         // 17: tristore.cluster.DanglingEntries
+	(*Site)(nil),                    // 18: tristore.cluster.Site
+	(*Settings)(nil),                // 19: tristore.cluster.Settings
+	(*Node)(nil),                    // 20: tristore.cluster.Node
+	(*Binary)(nil),                  // 21: tristore.cluster.Binary
+	(*Roles)(nil),                   // 22: tristore.cluster.Roles
+	(*Drive)(nil),                   // 23: tristore.cluster.Drive
+	(*DriveReport)(nil),             // 24: tristore.cluster.DriveReport
+	(*FormerSlot)(nil),              // 25: tristore.cluster.FormerSlot
+	(*Group)(nil),                   // 26: tristore.cluster.Group
+	(*FormerDrive)(nil),             // 27: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),                // 28: tristore.cluster.SlotMove
+	(*Cell)(nil),                    // 29: tristore.cluster.Cell
+	(*Revert)(nil),                  // 30: tristore.cluster.Revert
+	(*Replacement)(nil),             // 31: tristore.cluster.Replacement
+	(*Bucket)(nil),                  // 32: tristore.cluster.Bucket
+	(*BucketAccess)(nil),            // 33: tristore.cluster.BucketAccess
+	(*PublicAccessBlock)(nil),       // 34: tristore.cluster.PublicAccessBlock
+	(*Feed)(nil),                    // 35: tristore.cluster.Feed
+	(*NotificationRule)(nil),        // 36: tristore.cluster.NotificationRule
+	(*Replication)(nil),             // 37: tristore.cluster.Replication
+	(*ReplicationRule)(nil),         // 38: tristore.cluster.ReplicationRule
+	(*Inventory)(nil),               // 39: tristore.cluster.Inventory
+	(*ObjectLockConfiguration)(nil), // 40: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 41: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 42: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 43: tristore.cluster.AccessKey
+	(*Role)(nil),                    // 44: tristore.cluster.Role
+	(*RevokedSubject)(nil),          // 45: tristore.cluster.RevokedSubject
+	(*Destination)(nil),             // 46: tristore.cluster.Destination
+	(*KafkaTopic)(nil),              // 47: tristore.cluster.KafkaTopic
+	(*Scope)(nil),                   // 48: tristore.cluster.Scope
+	(*Extent)(nil),                  // 49: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 50: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 51: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 52: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 53: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 54: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 55: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 56: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 57: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 58: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 59: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	14, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	19, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	22, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	25, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	28, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	31, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	42, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	20, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	23, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	26, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	29, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	32, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	43, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	11, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
 	13, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
 	12, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
-	17, // 10: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	18, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	16, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	15, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	57, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
-	21, // 15: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	3,  // 16: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	20, // 17: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	4,  // 18: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	24, // 19: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
-	5,  // 20: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	27, // 21: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	26, // 22: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	30, // 23: tristore.cluster.Cell.replacements:type_name -> tristore.cluster.Replacement
-	29, // 24: tristore.cluster.Cell.reverts:type_name -> tristore.cluster.Revert
-	6,  // 25: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	1,  // 26: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	41, // 27: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	40, // 28: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	39, // 29: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	34, // 30: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
-	35, // 31: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
-	36, // 32: tristore.cluster.Bucket.replication:type_name -> tristore.cluster.Replication
-	38, // 33: tristore.cluster.Bucket.inventories:type_name -> tristore.cluster.Inventory
-	32, // 34: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
-	33, // 35: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
-	37, // 36: tristore.cluster.Replication.rules:type_name -> tristore.cluster.ReplicationRule
-	41, // 37: tristore.cluster.ReplicationRule.filter:type_name -> tristore.cluster.LifecycleRule
-	7,  // 38: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
-	0,  // 39: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
-	40, // 40: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	47, // 41: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	45, // 42: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
-	43, // 43: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
-	44, // 44: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
-	46, // 45: tristore.cluster.Destination.kafka:type_name -> tristore.cluster.KafkaTopic
-	8,  // 46: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 47: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	51, // 48: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	50, // 49: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	49, // 50: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	53, // 51: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	8,  // 52: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 53: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	9,  // 54: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	58, // 55: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	18, // 10: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	19, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	17, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	16, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
+	58, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	15, // 15: tristore.cluster.Header.quarantine_holds:type_name -> tristore.cluster.QuarantineHold
+	22, // 16: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	3,  // 17: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	21, // 18: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	4,  // 19: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	25, // 20: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
+	5,  // 21: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	28, // 22: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	27, // 23: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	31, // 24: tristore.cluster.Cell.replacements:type_name -> tristore.cluster.Replacement
+	30, // 25: tristore.cluster.Cell.reverts:type_name -> tristore.cluster.Revert
+	6,  // 26: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	1,  // 27: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	42, // 28: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	41, // 29: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	40, // 30: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	35, // 31: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
+	36, // 32: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
+	37, // 33: tristore.cluster.Bucket.replication:type_name -> tristore.cluster.Replication
+	39, // 34: tristore.cluster.Bucket.inventories:type_name -> tristore.cluster.Inventory
+	33, // 35: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
+	34, // 36: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
+	38, // 37: tristore.cluster.Replication.rules:type_name -> tristore.cluster.ReplicationRule
+	42, // 38: tristore.cluster.ReplicationRule.filter:type_name -> tristore.cluster.LifecycleRule
+	7,  // 39: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
+	0,  // 40: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	41, // 41: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	48, // 42: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	46, // 43: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	44, // 44: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
+	45, // 45: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
+	47, // 46: tristore.cluster.Destination.kafka:type_name -> tristore.cluster.KafkaTopic
+	8,  // 47: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 48: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	52, // 49: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	51, // 50: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	50, // 51: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	54, // 52: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	8,  // 53: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 54: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	9,  // 55: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	59, // 56: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -6199,16 +6276,16 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_cluster_clusterpb_cluster_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,7 @@ func (g groupConditions) needsCollection(row *clusterpb.Extent) bool {
 	case g.clusterMap.AreDeletionsSuspended() || row.Unrecoverable:
 		return false
 	case row.State == clusterpb.Extent_QUARANTINED:
-		period := max(cluster.Duration(settings.QuarantinePeriodMs), cluster.MaxRecoveryPointAge)
+		period := max(cluster.Duration(settings.QuarantinePeriodMs), cluster.MaxRecoveryPointAge, g.clusterMap.ComputeHeldPeriod(g.now))
 		return g.clusterMap.Header.ClockHistory.HasElapsed(time.UnixMilli(row.QuarantinedMs), g.now, period)
 	default:
 		isDue := g.now.UnixMilli()-row.MeasuredMs >= settings.AuditPeriodMs

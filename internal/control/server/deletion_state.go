@@ -45,6 +45,7 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 	response, err := l.readDeletionState(ctx, request)
 	if err == nil {
 		l.addRecoveryLag(response)
+		response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, l.getMap().ComputeHeldPeriod(l.timeSource.Now()).Milliseconds())
 	}
 	return response, err
 }
