@@ -38,8 +38,13 @@ In each pair, every node that answers has the same memory and the same files in 
 
 | Run A | Run B |
 | --- | --- |
-| All machines lose power. | All are restored from copies of one moment. |
+| All machines lose power. | All are restored from snapshots of one moment. [Copies of files](bug-copied-files-were-proved.md#back-in-060) differ, unless they were written into the existing inodes. |
 | The same, and some machines do not return. | Those are the only ones that saw the later writes and were not restored. When one returns, replicas are contradicted. |
 | All voters and gateways lose power. | The same, but a write was acknowledged after the last publication, and the voters are restored from copies between the two. The shards of that write show only that it was attempted. |
 
 Synced records in two sites before each acknowledgment would separate the third pair, at the price of a second round trip between sites for every write.
+
+One case is only narrowed. A majority that resumes from snapshots of its memory does not restart, so it surveys nobody. It is contradicted when a publication returns a higher count of its own run, and serves until then, although a gateway may know better.
+It goes unnoticed if its counts overtake those first. Closing that needs a comparison on every new connection, before its first request. That was not built, and no test resumes a real virtual machine.
+
+Any node that a store asks can now stop its groups by inventing a counter, but cannot make a majority discard its rows.

@@ -44,3 +44,16 @@ Moving the identity to another file was rejected, because it would keep a second
 
 The second symptom is back: a restore of all machines from simultaneous copies of their files serves the state of the copies, as snapshots always did. That is beyond the tolerated faults.
 `TestClusterRestartsUnaidedAfterHarmlessChangesOfItsFiles` fails on 0.4.0.
+
+## Back in 0.6.0
+A model that listed the known issues noted that regression. A node can tell such a restore from a crash, so it is no necessary limit.
+
+The lock file's birth time returns, but no longer decides alone. Each [witness file](asynchronous-witnesses.md) also holds its own birth time. A store waits only if it is a copy, a witness's file is a copy, and fewer than two sites have an original witness.
+A deleted `LOCK`, a move of all index directories, and a move of all data drives therefore each start unaided. An unknown birth time counts as the original.
+
+Comparing only the witness files was the first plan. It would have stopped a cluster whose data drives were moved, although its index was untouched.
+
+On real processes, nine machines were restored with `cp -a` from copies that lacked an overwrite. Release 0.5.0 returned the old object with health `ok`. The cluster now waits, health prints the attestation with its warning, and a restart after that attestation needs no other.
+`TestCopiesOfAllFilesWaitForAnAttestation` and `TestWitnessFileRevealsThatItIsACopy` show it. `rsync` was not run again.
+
+The cost is one `statx` for each witness record, two unsynced changes of an inode per store and second, and one attestation after a whole stopped cluster is moved by copying.

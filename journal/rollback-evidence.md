@@ -1,6 +1,6 @@
 # Proving that a store is current
 
-The rule of release 0.5.0 is under [Two sites prove no store](#two-sites-prove-no-store). [Witnesses on other nodes](node-witnesses.md) end three of its waits. The sections before it describe 0.3.0 and 0.4.0.
+The rule of release 0.5.0 is under [Two sites prove no store](#two-sites-prove-no-store). [Witnesses on other nodes](node-witnesses.md) end three of its waits, and [witnesses off the commit path](asynchronous-witnesses.md) narrow its limits. The sections before it describe 0.3.0 and 0.4.0.
 
 ## Problem
 

@@ -24,7 +24,7 @@ func formatResumptionFileName(storeID uint64) string {
 // ReadResumption returns the highest run number of storeID on any drive, or 0.
 func (f ResumptionFiles) ReadResumption(storeID uint64) (runNumber uint64, err error) {
 	err = f.visitMajority(func(filesystem drivefs.FS) error {
-		record, err := readWitnessRecord(filesystem, formatResumptionFileName(storeID))
+		record, _, err := readWitnessRecord(filesystem, formatResumptionFileName(storeID))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}

@@ -15,16 +15,17 @@ import (
 )
 
 // A witness file is one block: the magic with the format version, a CRC32C of the rest of the block, the
-// length of the record in one byte, and the record.
+// length of the record in one byte, and the record. The block ends with the birth time of the file, or 0.
 const (
-	witnessFilePrefix     = "witness."
-	witnessMagic          = "TRISWIT1"
-	witnessChecksumOffset = len(witnessMagic)
-	witnessLengthOffset   = witnessChecksumOffset + 4
-	witnessRecordOffset   = witnessLengthOffset + 1
+	witnessFilePrefix      = "witness."
+	witnessMagic           = "TRISWIT1"
+	witnessChecksumOffset  = len(witnessMagic)
+	witnessLengthOffset    = witnessChecksumOffset + 4
+	witnessRecordOffset    = witnessLengthOffset + 1
+	witnessBirthTimeOffset = BlockSize - 8
 )
 
-// StoreWitness keeps the sync counters of the node's index and control stores on its data drives. It
+// StoreWitness keeps the sync counters of index and control stores on the node's data drives. It
 // implements replication.DriveWitness. A record that is lost only weakens the evidence, so I/O errors
 // are not returned. A write error fails the drive, like that of a shard.
 type StoreWitness struct {
@@ -40,23 +41,26 @@ func formatWitnessFileName(storeID uint64) string {
 	return fmt.Sprintf("%s%016x", witnessFilePrefix, storeID)
 }
 
-// ReadRecords calls visit with each intact record of storeID. A drive that hangs delays no other.
-func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte)) {
+// ReadRecords calls visit with each intact record of storeID, and whether its file was copied since it was written. A
+// drive that hangs delays no other.
+func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte, isCopy bool)) {
 	var reads sync.WaitGroup
 	for _, filesystem := range w.Directories {
 		reads.Go(func() {
-			if record, err := readWitnessRecord(filesystem, formatWitnessFileName(storeID)); err == nil {
-				visit(record)
+			name := formatWitnessFileName(storeID)
+			if record, writtenBirthTime, err := readWitnessRecord(filesystem, name); err == nil {
+				birthTime := filesystem.ReadBirthTime(name)
+				visit(record, birthTime != writtenBirthTime && birthTime != 0 && writtenBirthTime != 0)
 			}
 		})
 	}
 	reads.Wait()
 }
 
-func readWitnessRecord(filesystem drivefs.FS, name string) ([]byte, error) {
+func readWitnessRecord(filesystem drivefs.FS, name string) (record []byte, birthTime int64, err error) {
 	file, err := filesystem.Open(name, drivefs.ModeRead)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer file.Close()
 	block := buffer.Get(BlockSize)
@@ -64,9 +68,10 @@ func readWitnessRecord(filesystem drivefs.FS, name string) ([]byte, error) {
 	byteCount, err := file.ReadAt(block.Bytes, 0)
 	if err != nil || byteCount != BlockSize || !bytes.HasPrefix(block.Bytes, []byte(witnessMagic)) ||
 		binary.LittleEndian.Uint32(block.Bytes[witnessChecksumOffset:]) != crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable) {
-		return nil, cmp.Or(err, fmt.Errorf("witness file %s is corrupt", name))
+		return nil, 0, cmp.Or(err, fmt.Errorf("witness file %s is corrupt", name))
 	}
-	return bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]]), nil
+	record = bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]])
+	return record, int64(binary.LittleEndian.Uint64(block.Bytes[witnessBirthTimeOffset:])), nil
 }
 
 // WriteRecord writes record, of at most 255 bytes, to one random drive, so that the drives share the syncs.
@@ -85,12 +90,24 @@ func (w *StoreWitness) WriteRecord(storeID uint64, record []byte) {
 }
 
 func writeWitnessRecord(filesystem drivefs.FS, name string, record []byte) error {
+	birthTime := filesystem.ReadBirthTime(name)
+	if err := writeWitnessBlock(filesystem, name, record, birthTime); err != nil || birthTime != 0 {
+		return err
+	}
+	if birthTime = filesystem.ReadBirthTime(name); birthTime == 0 {
+		return nil
+	}
+	return writeWitnessBlock(filesystem, name, record, birthTime) // The first write has created the file.
+}
+
+func writeWitnessBlock(filesystem drivefs.FS, name string, record []byte, birthTime int64) error {
 	block := buffer.Get(BlockSize)
 	defer block.Release()
 	clear(block.Bytes)
 	copy(block.Bytes, witnessMagic)
 	block.Bytes[witnessLengthOffset] = byte(len(record))
 	copy(block.Bytes[witnessRecordOffset:], record)
+	binary.LittleEndian.PutUint64(block.Bytes[witnessBirthTimeOffset:], uint64(birthTime))
 	binary.LittleEndian.PutUint32(block.Bytes[witnessChecksumOffset:], crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable))
 	return overwriteFile(filesystem, name, block.Bytes)
 }

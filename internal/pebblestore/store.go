@@ -356,6 +356,7 @@ func (s *Store) checkDrive() {
 	s.tracking.checkNextFiles()
 	if s.checkWAL() == nil {
 		s.measureSpace()
+		s.touchLockFile()
 	}
 }
 

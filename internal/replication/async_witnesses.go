@@ -21,11 +21,16 @@ type asyncWitnesses struct {
 	*nodewitness.AsyncClient
 	host     *Host
 	counters counterSetBuilder
+	// birthTime is that of the store's files in this run, or 0.
+	birthTime int64
 }
 
 func (a *asyncWitnesses) startRun() {
 	h := a.host
 	config := nodewitness.AsyncConfig{Transport: h.config.Transport, Store: a, Nodes: h.config.AsyncWitnesses, Logger: h.config.Logger}
+	a.birthTime = h.store.ReadBirthTime()
+	recorded := h.witness.evidence.state.LockBirthTimeNs
+	config.IsCopy = a.birthTime != recorded && a.birthTime != 0 && recorded != 0
 	a.AsyncClient = nodewitness.NewAsyncClient(config, h.store.ID(), h.witness.evidence.state.AsyncWitnesses)
 }
 
@@ -95,6 +100,9 @@ func (a *asyncWitnesses) handleTick() {
 	needsProof := func(r *replica) bool { return r.isRequiredByGroup() && r.hasAgreeingQuorum() }
 	switch {
 	case e.isCurrent():
+		if e.state.LockBirthTimeNs != a.birthTime && a.IsEnabled() {
+			e.state.LockBirthTimeNs, e.needsSync = a.birthTime, true
+		}
 		if h.tickCount%evidenceIntervalTicks == 0 {
 			a.PublishCounters()
 		}

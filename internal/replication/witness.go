@@ -250,7 +250,7 @@ func (w *witness) checkDriveCounters() {
 	if h.config.DriveWitness == nil {
 		return
 	}
-	h.config.DriveWitness.ReadRecords(h.store.ID(), func(record []byte) {
+	h.config.DriveWitness.ReadRecords(h.store.ID(), func(record []byte, _ bool) {
 		counter := &pb.SyncCounter{}
 		if err := counter.UnmarshalVT(record); err == nil {
 			h.inbox.postTask(func() { w.compareCounter(counter, "a data drive") })

@@ -39,6 +39,9 @@ type FS interface {
 	ListNames(directory string) ([]string, error)
 	// ReadSize returns the size of a file.
 	ReadSize(name string) (int64, error)
+	// ReadBirthTime returns the creation time of a file's inode in Unix nanoseconds, or 0 if that is unknown. A copy of
+	// the file has another one, and a snapshot of the filesystem has the same.
+	ReadBirthTime(name string) int64
 	// SyncDirectory makes the creations and removals in a directory durable.
 	SyncDirectory(directory string) error
 	// Stat describes the filesystem that holds a directory.

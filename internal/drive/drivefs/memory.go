@@ -275,6 +275,9 @@ func (m *Memory) ReadSize(name string) (size int64, err error) {
 	return size, err
 }
 
+// ReadBirthTime implements FS, like a filesystem without birth times.
+func (m *Memory) ReadBirthTime(string) int64 { return 0 }
+
 // SyncDirectory implements FS.
 func (m *Memory) SyncDirectory(directory string) error {
 	return m.runInDirectory(OperationSync, directory, func(node *inode) error {

@@ -113,6 +113,15 @@ func (o OS) ReadSize(name string) (int64, error) {
 	return info.Size(), nil
 }
 
+// ReadBirthTime implements FS.
+func (o OS) ReadBirthTime(name string) int64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, o.resolve(name), 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
+}
+
 // SyncDirectory implements FS.
 func (o OS) SyncDirectory(directory string) error {
 	file, err := os.Open(o.resolve(directory))

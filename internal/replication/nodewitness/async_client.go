@@ -3,6 +3,7 @@ package nodewitness
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,9 @@ type AsyncConfig struct {
 	Transport *rpc.Transport
 	Store     AsyncStore
 	// Nodes is nil for a store without asynchronous witnesses.
-	Nodes  NodeDirectory
+	Nodes NodeDirectory
+	// IsCopy is set if the files of the store were copied since it was last current.
+	IsCopy bool
 	Logger *slog.Logger
 }
 
@@ -117,7 +120,7 @@ func (c *AsyncClient) Run(ctx context.Context) {
 			goroutines.Go(func() { c.runSurvey(ctx) })
 		case <-c.publishWakeup:
 			if nodeID := c.chooseRecipient(ctx, round); nodeID != 0 {
-				goroutines.Go(func() { _ = c.exchangeCounters(ctx, nodeID, c.config.Store.GetCounters()) }) // The next witness follows.
+				goroutines.Go(func() { _, _ = c.exchangeCounters(ctx, nodeID, c.config.Store.GetCounters()) }) // The next witness follows.
 			}
 		case <-ctx.Done():
 			return
@@ -141,31 +144,32 @@ func (c *AsyncClient) chooseRecipient(ctx context.Context, round int) uint32 {
 	return reachable[round%len(reachable)].NodeId
 }
 
-func (c *AsyncClient) exchangeCounters(ctx context.Context, nodeID uint32, published *pb.SyncCounterSet) error {
+func (c *AsyncClient) exchangeCounters(ctx context.Context, nodeID uint32, published *pb.SyncCounterSet) (*pb.SyncCounterList, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := counterMethod.Call(ctx, c.config.Transport, nodeID, rpc.LaneMetadata, &pb.CounterRequest{StoreId: c.storeID, Published: published})
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.config.Store.CompareCounters(response.Counters, nodeID)
 	}
-	return c.config.Store.CompareCounters(response.Counters, nodeID)
+	return response, err
 }
 
 func (c *AsyncClient) runSurvey(ctx context.Context) {
 	startTime, witnesses, hasWarned := time.Now(), c.ListWitnesses(), false
-	hasAnswered := map[uint32]bool{}
+	answers := map[uint32]*pb.SyncCounterList{}
 	for isFirstRound := true; ; isFirstRound = false {
 		nodes := c.config.Nodes.ListNodes()
-		c.surveyNodes(ctx, nodes, hasAnswered)
+		c.surveyNodes(ctx, nodes, answers)
 		if isFirstRound {
 			close(c.firstRoundEnded)
 		}
 		if !c.IsSurveyComplete() && ctx.Err() == nil {
-			missingNodeIDs := listMissingWitnesses(witnesses, nodes, hasAnswered)
+			missingNodeIDs := listMissingWitnesses(witnesses, nodes, selectTrustedNodes(answers, c.config.IsCopy))
 			c.isSurveyComplete.Store(len(missingNodeIDs) == 0)
 			if len(missingNodeIDs) > 0 && !hasWarned && time.Since(startTime) > blockedDelay {
 				hasWarned = true
-				c.config.Logger.Warn("the store is not proved until its witnesses answer in two sites", "witness_node_ids", missingNodeIDs)
+				c.config.Logger.Warn("the store is not proved until its witnesses answer in two sites; those of a copy must not be copies",
+					"witness_node_ids", missingNodeIDs, "is_copy", c.config.IsCopy)
 			}
 		}
 		interval := min(max(time.Since(startTime)/10, retryInterval), maxSurveyInterval)
@@ -179,18 +183,35 @@ func (c *AsyncClient) runSurvey(ctx context.Context) {
 }
 
 // surveyNodes asks those of nodes that have not answered, and adds the ones that do.
-func (c *AsyncClient) surveyNodes(ctx context.Context, nodes []*clusterpb.Node, hasAnswered map[uint32]bool) {
+func (c *AsyncClient) surveyNodes(ctx context.Context, nodes []*clusterpb.Node, answers map[uint32]*pb.SyncCounterList) {
 	var calls sync.WaitGroup
-	answers := make([]bool, len(nodes))
+	responses := make([]*pb.SyncCounterList, len(nodes))
 	for index, node := range nodes {
-		if answers[index] = hasAnswered[node.Id]; !answers[index] {
-			calls.Go(func() { answers[index] = c.exchangeCounters(ctx, node.Id, nil) == nil })
+		if answers[node.Id] == nil {
+			calls.Go(func() {
+				if response, err := c.exchangeCounters(ctx, node.Id, nil); err == nil {
+					responses[index] = response
+				}
+			})
 		}
 	}
 	calls.Wait()
-	for index, node := range nodes {
-		hasAnswered[node.Id] = answers[index]
+	for index, response := range responses {
+		if response != nil {
+			answers[nodes[index].Id] = response
+		}
 	}
+}
+
+// selectTrustedNodes returns the nodes whose answers count. If the files of both the store and a witness are copies, the
+// machines may have been restored together, so only a witness with original counters counts.
+func selectTrustedNodes(answers map[uint32]*pb.SyncCounterList, isStoreCopy bool) map[uint32]bool {
+	needsOriginal := isStoreCopy && slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pb.SyncCounterList).GetIsCopy)
+	isTrusted := map[uint32]bool{}
+	for nodeID, answer := range answers {
+		isTrusted[nodeID] = !needsOriginal || len(answer.Counters) > 0 && !answer.IsCopy
+	}
+	return isTrusted
 }
 
 // listMissingWitnesses returns the silent witnesses, unless some have answered in answeringSiteCount sites or in all

@@ -23,8 +23,8 @@ var counterMethod = rpc.NewMethod[pb.CounterRequest, pb.SyncCounterList](912, "w
 
 // DriveRecords keeps a small record for each store on the node's data drives. Its methods may block.
 type DriveRecords interface {
-	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID.
-	ReadRecords(storeID uint64, visit func(record []byte))
+	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID, and whether its file is a copy.
+	ReadRecords(storeID uint64, visit func(record []byte, isCopy bool))
 	// WriteRecord replaces the record of storeID on at least one working drive, if there is one.
 	WriteRecord(storeID uint64, record []byte)
 }
@@ -53,6 +53,8 @@ type storedCounters struct {
 	loaded       chan struct{}
 	loadDeadline time.Time
 	isWriting    bool
+	// isCopy is set from the reading of a copied file until the store publishes a counter.
+	isCopy bool
 }
 
 // NewCounterTable returns a table without counters in memory. drives is nil on a node without drives.
@@ -95,7 +97,7 @@ func (t *CounterTable) handleRequest(ctx context.Context, request *pb.CounterReq
 			t.writeCounter(stored, counter)
 		}
 	}
-	return &pb.SyncCounterList{Counters: t.listCounters(request.StoreId)}, nil
+	return t.listCounters(request.StoreId), nil
 }
 
 // loadStoredCounters reads the drives once, and before the first write. Only the first request waits for a hung drive.
@@ -108,11 +110,11 @@ func (t *CounterTable) loadStoredCounters(ctx context.Context, storeID uint64) (
 	}
 	t.mutex.Unlock()
 	if !isFound {
-		t.drives.ReadRecords(storeID, func(record []byte) {
+		t.drives.ReadRecords(storeID, func(record []byte, isCopy bool) {
 			if counter := (&pb.SyncCounter{}); counter.UnmarshalVT(record) == nil {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
-				stored.counters = append(stored.counters, counter)
+				stored.counters, stored.isCopy = append(stored.counters, counter), stored.isCopy || isCopy
 			}
 		})
 		close(stored.loaded)
@@ -131,7 +133,7 @@ func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCoun
 	setWriting := func(isWriting bool) (wasWriting bool) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		wasWriting, stored.isWriting = stored.isWriting, isWriting
+		wasWriting, stored.isWriting, stored.isCopy = stored.isWriting, isWriting, false
 		return wasWriting
 	}
 	if record, err := counter.MarshalVT(); err == nil && !setWriting(true) {
@@ -141,12 +143,13 @@ func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCoun
 }
 
 // listCounters returns the highest counter of each run of a store.
-func (t *CounterTable) listCounters(storeID uint64) []*pb.SyncCounter {
+func (t *CounterTable) listCounters(storeID uint64) *pb.SyncCounterList {
 	var counters []*pb.SyncCounter
+	var isCopy bool
 	t.mutex.Lock()
 	entries := slices.Collect(maps.Values(t.sets))
 	if stored := t.stored[storeID]; stored != nil {
-		counters = slices.Clone(stored.counters)
+		counters, isCopy = slices.Clone(stored.counters), stored.isCopy
 	}
 	t.mutex.Unlock()
 	for _, entry := range entries {
@@ -155,7 +158,7 @@ func (t *CounterTable) listCounters(storeID uint64) []*pb.SyncCounter {
 	slices.SortFunc(counters, func(a, b *pb.SyncCounter) int {
 		return cmp.Or(cmp.Compare(a.RunNumber, b.RunNumber), cmp.Compare(a.RunId, b.RunId), cmp.Compare(b.SyncCount, a.SyncCount))
 	})
-	return slices.CompactFunc(counters, func(a, b *pb.SyncCounter) bool { return a.RunId == b.RunId })
+	return &pb.SyncCounterList{Counters: slices.CompactFunc(counters, func(a, b *pb.SyncCounter) bool { return a.RunId == b.RunId }), IsCopy: isCopy}
 }
 
 // selectCounters returns the counters of one store in set, which may be nil.

@@ -30,5 +30,6 @@
 //
 // These counters prove nothing, but each was durable, so a store that lacks one was restored. Before its voters may prove
 // a store, it asks every node, and waits for one of its storage nodes in each of two sites. It keeps asking those that were
-// silent. See journal/asynchronous-witnesses.md.
+// silent. If the birth times of their files show that both the store and a witness are copies, only original witnesses
+// count. See journal/asynchronous-witnesses.md.
 package nodewitness

@@ -131,6 +131,8 @@ type EvidenceState struct {
 	ReportedRunIds []uint64 `protobuf:"fixed64,121,rep,packed,name=reported_run_ids,json=reportedRunIds,proto3" json:"reported_run_ids,omitempty"`
 	// Such a report came after the store could be proved. Only an operator's acceptance of the loss clears it.
 	HasLateRollback bool `protobuf:"varint,122,opt,name=has_late_rollback,json=hasLateRollback,proto3" json:"has_late_rollback,omitempty"`
+	// That of the store's lock file when it was last current, in Unix nanoseconds, or 0. It needs release.AsyncWitnesses.
+	LockBirthTimeNs int64 `protobuf:"fixed64,123,opt,name=lock_birth_time_ns,json=lockBirthTimeNs,proto3" json:"lock_birth_time_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *EvidenceState) GetHasLateRollback() bool {
 		return x.HasLateRollback
 	}
 	return false
+}
+
+func (x *EvidenceState) GetLockBirthTimeNs() int64 {
+	if x != nil {
+		return x.LockBirthTimeNs
+	}
+	return 0
 }
 
 // PinnedWitness is one run of a peer's store.
@@ -778,8 +787,10 @@ func (x *SyncCounterSet) GetCounters() []byte {
 }
 
 type SyncCounterList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counters      []*SyncCounter         `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Counters []*SyncCounter         `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
+	// In a response: the node's file of the store is a copy, and the store has published nothing since the node started.
+	IsCopy        bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +830,13 @@ func (x *SyncCounterList) GetCounters() []*SyncCounter {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *SyncCounterList) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // CounterRequest asks a node for all counters of a store that it has. The response is a SyncCounterList.
@@ -1005,7 +1023,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xff\x05\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xac\x06\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -1020,7 +1038,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"stopRecord\x12J\n" +
 	"\x0fasync_witnesses\x18x \x03(\v2!.tristore.replication.StopWitnessR\x0easyncWitnesses\x12(\n" +
 	"\x10reported_run_ids\x18y \x03(\x06R\x0ereportedRunIds\x12*\n" +
-	"\x11has_late_rollback\x18z \x01(\bR\x0fhasLateRollbackJ\x04\b5\x106R\n" +
+	"\x11has_late_rollback\x18z \x01(\bR\x0fhasLateRollback\x12+\n" +
+	"\x12lock_birth_time_ns\x18{ \x01(\x10R\x0flockBirthTimeNsJ\x04\b5\x106R\n" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
@@ -1061,9 +1080,10 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x0eSyncCounterSet\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bcounters\x18\x03 \x01(\fR\bcounters\"P\n" +
+	"\bcounters\x18\x03 \x01(\fR\bcounters\"i\n" +
 	"\x0fSyncCounterList\x12=\n" +
-	"\bcounters\x18\x01 \x03(\v2!.tristore.replication.SyncCounterR\bcounters\"o\n" +
+	"\bcounters\x18\x01 \x03(\v2!.tristore.replication.SyncCounterR\bcounters\x12\x17\n" +
+	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\"o\n" +
 	"\x0eCounterRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12B\n" +
 	"\tpublished\x18\x02 \x01(\v2$.tristore.replication.SyncCounterSetR\tpublished\"\xb7\x03\n" +

@@ -53,6 +53,7 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r.IsRolledBackAfterAbandonment = m.IsRolledBackAfterAbandonment
 	r.StopRecord = m.StopRecord.CloneVT()
 	r.HasLateRollback = m.HasLateRollback
+	r.LockBirthTimeNs = m.LockBirthTimeNs
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -288,6 +289,7 @@ func (m *SyncCounterList) CloneVT() *SyncCounterList {
 		return (*SyncCounterList)(nil)
 	}
 	r := new(SyncCounterList)
+	r.IsCopy = m.IsCopy
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]*SyncCounter, len(rhs))
 		for k, v := range rhs {
@@ -483,6 +485,9 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 		}
 	}
 	if this.HasLateRollback != that.HasLateRollback {
+		return false
+	}
+	if this.LockBirthTimeNs != that.LockBirthTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -759,6 +764,9 @@ func (this *SyncCounterList) EqualVT(that *SyncCounterList) bool {
 			}
 		}
 	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -924,6 +932,14 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockBirthTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LockBirthTimeNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd9
 	}
 	if m.HasLateRollback {
 		i--
@@ -1566,6 +1582,16 @@ func (m *SyncCounterList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Counters) > 0 {
 		for iNdEx := len(m.Counters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Counters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1829,6 +1855,9 @@ func (m *EvidenceState) SizeVT() (n int) {
 	if m.HasLateRollback {
 		n += 3
 	}
+	if m.LockBirthTimeNs != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2012,6 +2041,9 @@ func (m *SyncCounterList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2647,6 +2679,16 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLateRollback = bool(v != 0)
+		case 123:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockBirthTimeNs", wireType)
+			}
+			m.LockBirthTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockBirthTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3647,6 +3689,26 @@ func (m *SyncCounterList) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -204,6 +204,7 @@ func newControlFork(t *testing.T, restoresKeyFiles bool) *controlFork {
 	f.objectKeys = append(f.objectKeys, f.PutObjects(0, "discarded", 1)...)
 	f.clusterKeyID = uint64(findClusterKeyID(f.Fixture, f.objectKeys[1]))
 	f.CrashAndRestore(copies)
+	f.EraseWitnessFiles(f.others...)
 	if restoresKeyFiles {
 		f.WriteMasterKey(formerKey)
 	}
