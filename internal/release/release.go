@@ -52,6 +52,10 @@ const Destinations = Release050
 // BucketReplication adds the replication configuration of buckets.
 const BucketReplication = Release050
 
+// ExplicitOrigins adds the digests, times and revisions in the origins of replicated copies, the reserved names at a target,
+// and the stored header of a restored version.
+const ExplicitOrigins = Release060
+
 // Inventories adds the inventory configurations of buckets.
 const Inventories = Release050
 
