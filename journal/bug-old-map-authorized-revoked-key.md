@@ -35,6 +35,8 @@ At 1.2 s a gateway starts to poll one gateway or control node in each site, so a
 - Answers from another site renew the check, once the node has had contact for 3 s. That keeps reads going while control is down, and gives a node that resumes time to connect.
 - Storage and index nodes are polled last. They supply no rights, but one that has a change from control prevents the renewal.
 
+The first version counted no answer of a node without a map. An existing test, whose index nodes restart without control, then got `SlowDown`.
+
 The rights from peers are a second map with its own version. The node serves that map, and applies it on top of each older update from control, which could undo a revocation before.
 
 The admin API asks in the same way, but after 2 s the cached map decides, because an isolated node must still report its state. Control checks the key again when it commits a change.

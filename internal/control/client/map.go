@@ -222,6 +222,9 @@ func (c *Client) runPeerMapFetches() {
 
 func (c *Client) serveCachedMap(ctx context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
 	m := c.Map()
+	if request.RightsOnly && m.Version == 0 { // The answer shows only that the caller is not isolated.
+		return &controlpb.MapResponse{}, nil
+	}
 	if err := control.CheckClusterID(m, request.ClusterId); err != nil {
 		return nil, err
 	}
