@@ -220,7 +220,8 @@ func setRestriction(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.
 
 // checkPolicy returns nil if every gateway will enforce the policy of key.
 func checkPolicy(m *cluster.Map, key *clusterpb.AccessKey) error {
-	if _, err := policy.CompileKey(key); err != nil {
+	compiled, err := policy.CompileKey(key)
+	if err = cmp.Or(err, compiled.CheckAmbiguity(nil)); err != nil {
 		return fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	return checkPolicySupport(m)

@@ -40,6 +40,11 @@ func (s *Service) putRole(ctx context.Context, request adminapi.RoleRequest) (ad
 			if role.Role.OidcIssuer != trust.OidcIssuer || role.Role.OidcAudience != trust.OidcAudience {
 				session.RevokeAll(role)
 			}
+			for _, keyID := range trust.TrustedKeyIds {
+				if !slices.Contains(role.Role.TrustedKeyIds, keyID) { // The sessions from an earlier period of trust stay ended.
+					session.RevokeAssumer(role, keyID)
+				}
+			}
 		case state.CountActiveKeys(m) >= state.MaxActiveKeys:
 			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys and roles", errRefused, state.MaxActiveKeys)
 		default: // A gateway without control can still have the secret of a revoked role with this name.

@@ -20,8 +20,9 @@ const (
 	KeyDelimiter
 	KeyEncryption
 	KeyACL
+	// KeyPrefix has the value Request.Key, so a Context reports only whether it is present.
+	KeyPrefix
 
-	keyPrefix
 	keySubject
 	keyPrincipalOwner
 	keyBucketOwner
@@ -32,18 +33,18 @@ const (
 var keyNames = []string{
 	KeySourceIP: "aws:SourceIp", KeySecureTransport: "aws:SecureTransport", KeyReferer: "aws:Referer", KeyUserAgent: "aws:UserAgent",
 	KeyDelimiter: "s3:delimiter", KeyEncryption: "s3:x-amz-server-side-encryption", KeyACL: "s3:x-amz-acl",
-	keyPrefix: "s3:prefix", keySubject: "sub", keyPrincipalOwner: "aws:PrincipalAccount", keyBucketOwner: "s3:ResourceAccount",
+	KeyPrefix: "s3:prefix", keySubject: "sub", keyPrincipalOwner: "aws:PrincipalAccount", keyBucketOwner: "s3:ResourceAccount",
 }
 
 // Context supplies the properties of an HTTP request.
 type Context interface {
-	// GetConditionValue returns "" if the request has no value for key.
-	GetConditionValue(key Key) string
+	// GetConditionValue can report an empty value as present.
+	GetConditionValue(key Key) (value string, isPresent bool)
 }
 
 func (r *Request) getValue(key Key) (value string, isPresent bool) {
 	switch key {
-	case keyPrefix:
+	case KeyPrefix: // A listing without a prefix has the empty one, except for the operator Null.
 		return r.Key, r.Action.IsListing()
 	case keySubject:
 		value = r.Principal.Subject
@@ -54,7 +55,7 @@ func (r *Request) getValue(key Key) (value string, isPresent bool) {
 	case keyBucket:
 		value = r.Bucket.Name
 	default:
-		value = r.Context.GetConditionValue(key)
+		return r.Context.GetConditionValue(key)
 	}
 	return value, value != ""
 }
@@ -90,11 +91,17 @@ type condition struct {
 	networks      []netip.Prefix
 }
 
-func (c *condition) holds(request *Request) bool {
+func (c *condition) holds(request *Request, isDeny bool) bool {
 	value, isPresent := request.getValue(c.key)
 	switch {
-	case c.comparison == compareAbsence: // A listing without a prefix has the empty one for every other operator.
-		return matchesAny(c.patterns, fmt.Sprint(value == "" || !isPresent), false, request)
+	case c.comparison == compareAbsence:
+		if isDeny && value == "" && matchesAny(c.patterns, "true", false, request) { // An empty parameter has the effect of an absent one.
+			return true
+		}
+		if c.key == KeyPrefix && isPresent && value == "" {
+			_, isPresent = request.Context.GetConditionValue(KeyPrefix)
+		}
+		return matchesAny(c.patterns, fmt.Sprint(!isPresent), false, request)
 	case !isPresent:
 		return c.holdsIfAbsent || c.isNegated
 	case c.comparison == compareAddress:

@@ -29,6 +29,9 @@ const (
 type parser struct {
 	kind       Kind
 	bucketName string
+
+	hasVariable bool
+	bareOwners  []string
 }
 
 // Parse compiles the policy of an access key, a role or a session. Its error is for the document's author.
@@ -66,7 +69,25 @@ func (p *parser) parsePolicy(document string) (*Policy, error) {
 			return nil, fmt.Errorf("statement %d: %w", index+1, err)
 		}
 	}
+	parsed.hasUnversionedVariable, parsed.bareOwners = p.hasVariable && members["Version"] != "2012-10-17", p.bareOwners
 	return parsed, nil
+}
+
+// CheckAmbiguity refuses a new policy that may not mean what its author expects. Parsing accepts it, because earlier
+// releases have stored such policies. isOwner is called only for a bucket policy. p may be nil.
+func (p *Policy) CheckAmbiguity(isOwner func(name string) bool) error {
+	if p == nil {
+		return nil
+	}
+	if p.hasUnversionedVariable {
+		return errors.New(`the policy has a variable, which is literal text for Amazon S3 without "Version": "2012-10-17"; add that element`)
+	}
+	for _, name := range p.bareOwners {
+		if !isOwner(name) {
+			return fmt.Errorf("the principal %q is no owner, expected *, arn:aws:iam::OWNER:root or %s", name, FormatRoleARN("OWNER", "NAME"))
+		}
+	}
+	return nil
 }
 
 func (p *parser) parseStatement(element any, parsed *statement) error {
@@ -82,7 +103,7 @@ func (p *parser) parseStatement(element any, parsed *statement) error {
 	case hasPrincipal != (p.kind == kindBucket):
 		return errors.New("a bucket policy requires a Principal, and no other policy has one")
 	case hasPrincipal:
-		if parsed.principals, err = parsePrincipals(principal); err != nil {
+		if parsed.principals, err = p.parsePrincipals(principal); err != nil {
 			return err
 		}
 	}
@@ -181,7 +202,7 @@ func FormatRoleARN(owner, name string) string { return "arn:aws:iam::" + owner +
 func isRoleARN(name string) bool { return strings.HasPrefix(name, "arn:") }
 
 // parsePrincipals returns *, owners, and the ARNs of roles.
-func parsePrincipals(element any) ([]string, error) {
+func (p *parser) parsePrincipals(element any) ([]string, error) {
 	if element == "*" {
 		return []string{"*"}, nil
 	}
@@ -196,6 +217,8 @@ func parsePrincipals(element any) ([]string, error) {
 			return nil, fmt.Errorf("the principal is %.200q, expected *, arn:aws:iam::OWNER:root or %s", name, FormatRoleARN("OWNER", "NAME"))
 		case match[2] != "" && match[3] == "":
 			names[index] = match[2]
+		case match[1] != "" && name != "*":
+			p.bareOwners = append(p.bareOwners, name)
 		}
 	}
 	return names, err

@@ -46,7 +46,7 @@ func (p *parser) parsePattern(text string, hasWildcards bool) (parsed pattern, e
 			if err != nil {
 				return nil, err
 			}
-			parsed, text = append(parsed, variable), rest
+			parsed, text, p.hasVariable = append(parsed, variable), rest, true
 		case hasWildcards && text[0] == '*':
 			parsed, text = append(parsed, token{kind: tokenAnyText}), strings.TrimLeft(text, "*")
 		case hasWildcards && text[0] == '?':

@@ -12,7 +12,13 @@ package policy
 import "slices"
 
 // Policy is an immutable list of statements.
-type Policy struct{ statements []statement }
+type Policy struct {
+	statements []statement
+	// hasUnversionedVariable means that the document has ${ in a pattern, and not the Version that introduced variables.
+	hasUnversionedVariable bool
+	// bareOwners are the principals that are neither * nor an ARN.
+	bareOwners []string
+}
 
 type statement struct {
 	isDeny bool
@@ -57,7 +63,11 @@ type Request struct {
 	IsAnyKey bool
 	// IsEveryKey asks whether Action is allowed on every key that starts with Key. One Allow must cover them all.
 	IsEveryKey bool
-	Context    Context
+	// IsAllowedByDefault means that only a Deny refuses the request.
+	IsAllowedByDefault bool
+	// InheritsACL means that the request continues a multipart upload, whose creation has met the conditions on the ACL.
+	InheritsACL bool
+	Context     Context
 
 	matchStepCount int
 }
@@ -95,13 +105,14 @@ func Evaluate(request *Request) Decision {
 	isAllowedByKey, isDeniedByKey := principal.KeyPolicy.evaluate(request, resource)
 	isAllowedBySession, isDeniedBySession := principal.SessionPolicy.evaluate(request, resource)
 	switch {
-	case !isOwner && (!isAllowedByBucket || action.hasFlag(flagOwnerOnly) || principal.Owner == "" && !action.hasFlag(flagAnonymous) ||
+	case !isOwner && !request.IsAllowedByDefault && (!isAllowedByBucket || action.hasFlag(flagOwnerOnly) || principal.Owner == "" && !action.hasFlag(flagAnonymous) ||
 		bucket.RestrictsPublicPolicy && bucket.Policy.IsPublic()):
 		return NotAllowedByBucket
 	case request.matchStepCount > maxMatchSteps:
 		return TooComplex
 	case isDeniedByBucket || isDeniedByKey || isDeniedBySession:
 		return ExplicitlyDenied
+	case request.IsAllowedByDefault:
 	case principal.KeyPolicy != nil && !isAllowedByKey, action == BypassGovernanceRetention && !principal.MayBypassGovernance, action == 0:
 		return NotAllowedByKey
 	case principal.SessionPolicy != nil && !isAllowedBySession:
@@ -135,7 +146,12 @@ func (s *statement) matches(request *Request, resource string) bool {
 		return false
 	}
 	for index := range s.conditions {
-		if !s.conditions[index].holds(request) {
+		switch c := &s.conditions[index]; {
+		case c.key == KeyACL && request.InheritsACL:
+			if s.isDeny {
+				return false
+			}
+		case !c.holds(request, s.isDeny):
 			return false
 		}
 	}

@@ -11,7 +11,10 @@ import (
 
 type mapContext map[Key]string
 
-func (c mapContext) GetConditionValue(key Key) string { return c[key] }
+func (c mapContext) GetConditionValue(key Key) (string, bool) {
+	value, isPresent := c[key]
+	return value, isPresent
+}
 
 func generateText(random *rand.Rand, maxLength int, alphabet ...string) (text string) {
 	for range random.IntN(maxLength + 1) {

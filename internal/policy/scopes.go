@@ -49,7 +49,7 @@ func CompileScopes(scopes []*clusterpb.Scope) *Policy {
 			compiled.statements = append(compiled.statements, statement{actions: actions, resources: []pattern{resource}, conditions: append(conditions, bucketConditions...)})
 		}
 		addStatement(pattern{bucket, {literal: "/" + scope.Prefix}, anyText}, func(action Action) bool { return action.hasFlag(flagObject) })
-		addStatement(pattern{bucket}, Action.IsListing, condition{key: keyPrefix, patterns: []pattern{{{literal: scope.Prefix}, anyText}}})
+		addStatement(pattern{bucket}, Action.IsListing, condition{key: KeyPrefix, patterns: []pattern{{{literal: scope.Prefix}, anyText}}})
 		addStatement(pattern{bucket}, func(action Action) bool {
 			return action.hasFlag(flagAnyPrefix) || scope.Prefix == "" && !action.hasFlag(flagObject)
 		})

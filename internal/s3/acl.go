@@ -1,8 +1,12 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"strings"
+
+	"github.com/tristore/tristore/internal/policy"
 )
 
 // Every bucket and object has the private ACL of the bucket's owner. A request may set that ACL, which changes nothing.
@@ -10,6 +14,24 @@ import (
 var aclSchema = xmlSchema{
 	"AccessControlPolicy": "Owner? AccessControlList", "Owner": "ID? DisplayName?", "AccessControlList": "Grant*",
 	"Grant": "Grantee Permission", "Grantee": "ID? DisplayName? URI? EmailAddress?",
+}
+
+// getRequestedACL returns the canned ACL of the request in lower case, or "".
+func (r *request) getRequestedACL() string {
+	return strings.ToLower(cmp.Or(r.formFields["acl"], r.getRequestValue("X-Amz-Acl", "x-amz-acl")))
+}
+
+// checkRequestedACL applies the rules for setting an ACL to a request with a canned one. That grants nothing, so it needs no Allow.
+func (r *request) checkRequestedACL() error {
+	switch acl := r.getRequestedACL(); {
+	case acl == "public-read" && r.bucket.GetAccess().GetPublicAccessBlock().GetBlockPublicAcls():
+		return errAccessDenied.withMessage("The ACL is public, and the bucket has BlockPublicAcls.")
+	case slices.Contains(creations, r.operation.name):
+		return r.checkNotDenied(r.bucket, r.key, policy.PutObjectACL)
+	case r.operation.action == policy.CreateBucket && acl != "private":
+		return r.checkNotDenied(nil, "", policy.PutBucketACL)
+	}
+	return nil
 }
 
 func (r *request) getBucketACL() error {

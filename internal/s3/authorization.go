@@ -71,11 +71,16 @@ func (r *request) checkOperation() error {
 // version of a bucket without versioning, which is the object.
 func (r *request) checkVersionAction(bucket *clusterpb.Bucket, key string, action policy.Action, versionID string) error {
 	if isUnversionedObject(bucket, versionID) {
-		if decision, _ := r.decide(bucket, policy.Request{Action: action, Key: key}); decision == policy.ExplicitlyDenied {
-			return r.checkAction(bucket, key, action)
+		if err := r.checkNotDenied(bucket, key, action); err != nil {
+			return err
 		}
 	}
 	return r.checkAction(bucket, key, selectAction(action, versionID))
+}
+
+// checkNotDenied is checkAction for an action that needs no Allow.
+func (r *request) checkNotDenied(bucket *clusterpb.Bucket, key string, action policy.Action) error {
+	return r.evaluate(bucket, policy.Request{Action: action, Key: key, IsAllowedByDefault: true})
 }
 
 // isUnversionedObject may be outdated only if it is true, because versioning is never turned off again.
@@ -116,26 +121,18 @@ func (r *request) checkJobActions(bucket *clusterpb.Bucket, prefix string, actio
 	return nil
 }
 
-// decide completes partial, and evaluates it.
-func (r *request) decide(bucket *clusterpb.Bucket, partial policy.Request) (decision policy.Decision, err error) {
+// evaluate completes partial, and returns nil if it is allowed.
+func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (err error) {
 	partial.Principal, partial.Context = r.principal, r
+	partial.InheritsACL = partial.Action == policy.PutObject && r.query.Has("uploadId") && r.getRequestedACL() == ""
 	partial.Bucket = policy.Bucket{Name: r.bucketName, Owner: r.principal.Owner}
 	if bucket != nil {
 		partial.Bucket = policy.Bucket{Name: bucket.Name, Owner: bucket.Owner, RestrictsPublicPolicy: bucket.Access.GetPublicAccessBlock().GetRestrictPublicBuckets()}
 		if partial.Bucket.Policy, err = r.getCompiledPolicy(bucket); err != nil {
-			return policy.NotAllowedByBucket, err
+			return err
 		}
 	}
-	return policy.Evaluate(&partial), nil
-}
-
-// evaluate returns nil if partial is allowed.
-func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) error {
-	decision, err := r.decide(bucket, partial)
-	if err != nil {
-		return err
-	}
-	switch decision {
+	switch policy.Evaluate(&partial) {
 	case policy.Allowed:
 		return nil
 	case policy.ExplicitlyDenied:
@@ -185,30 +182,31 @@ func (r *request) hideAbsence(bucketName, key string, err error) error {
 	return errAccessDenied.withMessage("Access denied. Without s3:ListBucket, an absent key has this answer too.")
 }
 
-// GetConditionValue implements policy.Context.
-func (r *request) GetConditionValue(key policy.Key) string {
+// GetConditionValue implements policy.Context. An empty header is absent, because the operations treat it so.
+func (r *request) GetConditionValue(key policy.Key) (value string, isPresent bool) {
 	switch key {
-	case policy.KeySourceIP:
-		host, _, _ := net.SplitHostPort(r.http.RemoteAddr) // No address matches the empty host of an error.
-		return host
-	case policy.KeySecureTransport:
-		return strconv.FormatBool(r.http.TLS != nil)
-	case policy.KeyReferer:
-		return r.getHeader("Referer")
-	case policy.KeyUserAgent:
-		return r.getHeader("User-Agent")
+	case policy.KeyPrefix:
+		return r.query.Lookup("prefix")
 	case policy.KeyDelimiter:
-		return r.query.Get("delimiter")
+		return r.query.Lookup("delimiter")
+	case policy.KeySourceIP:
+		value, _, _ = net.SplitHostPort(r.http.RemoteAddr) // No address matches the empty host of an error.
+	case policy.KeySecureTransport:
+		value = strconv.FormatBool(r.http.TLS != nil)
+	case policy.KeyReferer:
+		value = r.getHeader("Referer")
+	case policy.KeyUserAgent:
+		value = r.getHeader("User-Agent")
 	case policy.KeyACL:
-		return strings.ToLower(cmp.Or(r.formFields["acl"], r.getRequestValue("X-Amz-Acl", "x-amz-acl")))
+		value = r.getRequestedACL()
 	case policy.KeyEncryption:
 		if r.query.Has("uploadId") && r.store.CanEncrypt() { // Only the creation of an upload carries the header.
-			return encryptionAlgorithm
+			return encryptionAlgorithm, true
 		}
-		return r.getRequestValue(encryptionHeader, "x-amz-server-side-encryption")
+		value = r.getRequestValue(encryptionHeader, "x-amz-server-side-encryption")
 	default:
-		return ""
 	}
+	return value, value != ""
 }
 
 // getRequestValue returns a header, also if a form or a presigner has moved it. checkHeaders refuses differing values.

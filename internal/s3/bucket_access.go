@@ -64,8 +64,11 @@ func (r *request) getBucketPolicy() error {
 func (r *request) putBucketPolicy() error {
 	return r.readCheckedXML(maxConfigurationBytes, func(body []byte) error {
 		document := strings.TrimPrefix(string(body), "\uFEFF")
+		if err := r.confirmBucket(); err != nil { // A principal may be a new owner.
+			return err
+		}
 		parsed, err := policy.ParseBucketPolicy(r.bucketName, document)
-		if err != nil {
+		if err = cmp.Or(err, parsed.CheckAmbiguity(r.isOwner)); err != nil {
 			return errMalformedPolicy.withMessage("The policy is not valid: %v.", err)
 		}
 		return r.changeBucketAccess(http.StatusNoContent, slog.String("policy", document), func(access *clusterpb.BucketAccess) error {
@@ -76,6 +79,16 @@ func (r *request) putBucketPolicy() error {
 			return nil
 		})
 	})
+}
+
+// isOwner reports whether an access key or a role has the owner name.
+func (r *request) isOwner(name string) bool {
+	for _, key := range r.clusterMap.AccessKeys {
+		if key.Owner == name && !key.Revoked {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *request) deleteBucketPolicy() error {

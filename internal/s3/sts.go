@@ -188,7 +188,7 @@ func (c *stsCall) assumeRole() error {
 	if err != nil {
 		return err
 	}
-	claims := &sessionpb.Claims{Subject: c.parameters.Get("RoleSessionName"), AssumerId: c.accessKey.Id}
+	claims := &sessionpb.Claims{Subject: c.parameters.Get("RoleSessionName"), AssumerId: c.accessKey.Id, AssumerVersion: c.accessKey.ModifiedVersion}
 	return c.issueSession(c.findRole(), claims, time.Hour, "AssumedRoleUser", "AssumedRoleId")
 }
 
@@ -220,7 +220,7 @@ func (c *stsCall) verifyWebIdentity() (subject string, err error) {
 	if role.GetRole().GetOidcIssuer() == "" {
 		return "", errAccessDenied.withMessage("RoleArn %.200q names no role that trusts an identity provider.", c.parameters.Get("RoleArn"))
 	}
-	return c.identities.VerifyToken(c.ctx, role.Role, strings.TrimSpace(c.parameters.Get("WebIdentityToken")), c.now())
+	return c.identities.VerifyToken(role.Role, strings.TrimSpace(c.parameters.Get("WebIdentityToken")), c.now())
 }
 
 // issueSession adds the credentials to the response, and the session's identity as userElement. issuer is from a refreshed
@@ -264,8 +264,8 @@ func (c *stsCall) issueSession(issuer *clusterpb.AccessKey, claims *sessionpb.Cl
 // compactSessionPolicy validates document, and returns it without white space.
 func compactSessionPolicy(document string) (string, error) {
 	var compacted bytes.Buffer
-	_, err := policy.Parse(policy.KindSession, document)
-	if err == nil {
+	parsed, err := policy.Parse(policy.KindSession, document)
+	if err = cmp.Or(err, parsed.CheckAmbiguity(nil)); err == nil {
 		err = json.Compact(&compacted, []byte(strings.TrimPrefix(document, "\uFEFF")))
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/session/sessionpb"
 )
@@ -45,9 +46,25 @@ func RevokeSubject(issuer *clusterpb.AccessKey, subject string) {
 	issuer.RevokedSubjects = entries
 }
 
-func isRevoked(issuer *clusterpb.AccessKey, claims *sessionpb.Claims) bool {
-	hash := xxhash.Sum64String(claims.Subject)
-	return claims.IssuerVersion <= issuer.RevokedSessionVersion || slices.ContainsFunc(issuer.RevokedSubjects, func(entry *clusterpb.RevokedSubject) bool {
-		return entry.SubjectHash == hash && claims.IssuerVersion <= entry.SessionVersion
+// RevokeAssumer is RevokeAll for the sessions that the access key assumerID has requested.
+func RevokeAssumer(role *clusterpb.AccessKey, assumerID string) {
+	RevokeSubject(role, formatAssumerSubject(assumerID))
+}
+
+// formatAssumerSubject returns a text that is no valid subject.
+func formatAssumerSubject(assumerID string) string { return "/" + assumerID }
+
+// isRevoked reports whether row has ended the sessions of subject that began at its version sessionVersion.
+func isRevoked(row *clusterpb.AccessKey, subject string, sessionVersion uint64) bool {
+	hash := xxhash.Sum64String(subject)
+	return sessionVersion <= row.RevokedSessionVersion || slices.ContainsFunc(row.RevokedSubjects, func(entry *clusterpb.RevokedSubject) bool {
+		return entry.SubjectHash == hash && sessionVersion <= entry.SessionVersion
 	})
+}
+
+// isAssumerRevoked reports whether the access key that has assumed role, or the role's trust in it, has ended the session.
+func isAssumerRevoked(m *cluster.Map, role *clusterpb.AccessKey, claims *sessionpb.Claims) bool {
+	return !m.IsKeyActive(claims.AssumerId) || !slices.Contains(role.Role.GetTrustedKeyIds(), claims.AssumerId) ||
+		len(role.RevokedSubjects) > 0 && isRevoked(role, formatAssumerSubject(claims.AssumerId), claims.IssuerVersion) ||
+		claims.AssumerVersion != 0 && isRevoked(m.AccessKeys[claims.AssumerId], claims.Subject, claims.AssumerVersion)
 }

@@ -77,7 +77,7 @@ func TestIdentityTokens(t *testing.T) {
 		})}}
 		expectResult := func(token string, expected error) {
 			t.Helper()
-			if subject, err := verifier.VerifyToken(t.Context(), role, token, time.Now()); !errors.Is(err, expected) || err == nil && subject != "ann" {
+			if subject, err := verifier.VerifyToken(role, token, time.Now()); !errors.Is(err, expected) || err == nil && subject != "ann" {
 				t.Fatalf("subject %q and error %v, expected %v", subject, err, expected)
 			}
 		}

@@ -16,7 +16,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -106,8 +105,8 @@ func CheckExpiry(claims *sessionpb.Claims, now time.Time) error {
 func FindIssuer(m *cluster.Map, claims *sessionpb.Claims) (*clusterpb.AccessKey, error) {
 	issuer := m.AccessKeys[claims.IssuerId]
 	// The receiver of a webhook knows the secret of its destination's row, and could derive sessions from it.
-	if issuer == nil || issuer.Revoked || !cluster.CanSign(issuer) && issuer.Role == nil || isRevoked(issuer, claims) ||
-		claims.AssumerId != "" && (!m.IsKeyActive(claims.AssumerId) || !slices.Contains(issuer.Role.GetTrustedKeyIds(), claims.AssumerId)) {
+	if issuer == nil || issuer.Revoked || !cluster.CanSign(issuer) && issuer.Role == nil ||
+		isRevoked(issuer, claims.Subject, claims.IssuerVersion) || claims.AssumerId != "" && isAssumerRevoked(m, issuer, claims) {
 		return nil, ErrRevoked
 	}
 	return issuer, nil

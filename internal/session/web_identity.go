@@ -37,8 +37,6 @@ var (
 	ErrProviderUnavailable = errors.New("the gateway cannot fetch the keys of the identity provider")
 )
 
-var asymmetricAlgorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.EdDSA}
-
 // ValidateProviderURL requires HTTPS except on loopback, because whoever supplies the keys can be every subject.
 func ValidateProviderURL(text string) error {
 	parsed, err := url.Parse(text)
@@ -65,36 +63,32 @@ type IdentityVerifier struct {
 
 // providerKeys is immutable.
 type providerKeys struct {
-	keySet                 oidc.StaticKeySet
+	publicKeys             []any
 	fetchTime, attemptTime time.Time
 }
 
-// VerifyToken returns the subject of a token that the provider of role has issued for the role's audience.
-func (v *IdentityVerifier) VerifyToken(ctx context.Context, role *clusterpb.Role, token string, now time.Time) (subject string, err error) {
-	verify := func(keys *providerKeys) (*oidc.IDToken, error) {
-		config := &oidc.Config{ClientID: role.OidcAudience, SupportedSigningAlgs: asymmetricAlgorithms, Now: func() time.Time { return now }}
-		return oidc.NewVerifier(role.OidcIssuer, &keys.keySet, config).Verify(ctx, token)
-	}
+// VerifyToken returns the subject of an ID token that the provider of role has issued to the role's audience.
+func (v *IdentityVerifier) VerifyToken(role *clusterpb.Role, token string, now time.Time) (subject string, err error) {
 	keys := v.getKeys(role.OidcIssuer, keyRefreshAge)
 	if time.Since(keys.fetchTime) > maxKeyAge {
 		return "", ErrProviderUnavailable
 	}
-	identity, err := verify(keys)
-	if _, isExpired := errors.AsType[*oidc.TokenExpiredError](err); isExpired {
-		return "", ErrExpiredIdentity
-	}
+	claims, err := parseIDToken(token, keys.publicKeys)
 	if err != nil { // The provider may have a new key.
 		if newKeys := v.getKeys(role.OidcIssuer, minFetchInterval); newKeys != keys {
-			identity, err = verify(newKeys)
+			claims, err = parseIDToken(token, newKeys.publicKeys)
 		}
 	}
 	if err == nil {
-		err = ValidateSubject(identity.Subject)
+		err = claims.validate(role, now)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %.300s", ErrInvalidIdentity, err.Error())
 	}
-	return identity.Subject, nil
+	if claims.Expiry.Time().Before(now) {
+		return "", ErrExpiredIdentity
+	}
+	return claims.Subject, nil
 }
 
 // getKeys first fetches keys that are older than maxAge, unless an attempt has just failed.
@@ -116,10 +110,10 @@ func (v *IdentityVerifier) getKeys(providerURL string, maxAge time.Duration) *pr
 			return keys, nil
 		}
 		next := *keys
-		if keySet, err := v.fetchKeys(providerURL); err != nil {
+		if publicKeys, err := v.fetchKeys(providerURL); err != nil {
 			v.OnFetchError(providerURL, err)
 		} else {
-			next.keySet, next.fetchTime = keySet, time.Now()
+			next.publicKeys, next.fetchTime = publicKeys, time.Now()
 		}
 		next.attemptTime = time.Now()
 		v.keysByProvider.Store(providerURL, &next)
@@ -128,35 +122,35 @@ func (v *IdentityVerifier) getKeys(providerURL string, maxAge time.Duration) *pr
 	return result.(*providerKeys)
 }
 
-func (v *IdentityVerifier) fetchKeys(providerURL string) (keySet oidc.StaticKeySet, err error) {
+func (v *IdentityVerifier) fetchKeys(providerURL string) (publicKeys []any, err error) {
 	ctx, cancel := context.WithTimeout(oidc.ClientContext(context.Background(), v.Client), fetchTimeout)
 	defer cancel()
 	provider, err := oidc.NewProvider(ctx, providerURL)
 	if err != nil {
-		return keySet, err
+		return nil, err
 	}
 	var discovery oidc.ProviderConfig
 	if err := errors.Join(provider.Claims(&discovery), ValidateProviderURL(discovery.JWKSURL)); err != nil {
-		return keySet, err
+		return nil, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, discovery.JWKSURL, nil)
 	if err != nil {
-		return keySet, err
+		return nil, err
 	}
 	response, err := v.Client.Do(request)
 	if err != nil {
-		return keySet, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	var document struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeySetBytes)).Decode(&document); err != nil || response.StatusCode != http.StatusOK || document.Keys == nil {
-		return keySet, fmt.Errorf("%s answers with status %d and no key set", discovery.JWKSURL, response.StatusCode)
+		return nil, fmt.Errorf("%s answers with status %d and no key set", discovery.JWKSURL, response.StatusCode)
 	}
 	for _, encoded := range document.Keys { // RFC 7517, section 5: a key of an unknown type is ignored.
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(encoded) == nil && key.IsPublic() && key.Use != "enc" {
-			keySet.PublicKeys = append(keySet.PublicKeys, key.Key)
+			publicKeys = append(publicKeys, key.Key)
 		}
 	}
-	return keySet, nil
+	return publicKeys, nil
 }

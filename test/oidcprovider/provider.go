@@ -40,11 +40,20 @@ func (p *Provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 // IssueToken returns an ID token.
 func (p *Provider) IssueToken(subject, audience string, lifetime time.Duration) string {
 	claims := map[string]any{"iss": p.URL, "sub": subject, "aud": audience, "exp": time.Now().Add(lifetime).Unix()}
-	return Sign(jose.RS256, p.key, require(json.Marshal(claims)))
+	return p.SignClaims("JWT", string(require(json.Marshal(claims))))
+}
+
+// SignClaims returns a token with the header typ tokenType, and the JSON object claims.
+func (p *Provider) SignClaims(tokenType, claims string) string {
+	return signWithOptions(jose.RS256, p.key, []byte(claims), new(jose.SignerOptions).WithType(jose.ContentType(tokenType)))
 }
 
 // Sign returns a token with claims.
 func Sign(algorithm jose.SignatureAlgorithm, key any, claims []byte) string {
-	signer := require(jose.NewSigner(jose.SigningKey{Algorithm: algorithm, Key: key}, nil))
+	return signWithOptions(algorithm, key, claims, nil)
+}
+
+func signWithOptions(algorithm jose.SignatureAlgorithm, key any, claims []byte, options *jose.SignerOptions) string {
+	signer := require(jose.NewSigner(jose.SigningKey{Algorithm: algorithm, Key: key}, options))
 	return require(require(signer.Sign(claims)).CompactSerialize())
 }

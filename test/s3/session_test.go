@@ -195,3 +195,39 @@ func TestRightsThatCanNeverApplyAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestEndedSessionsStayEnded(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		const key = "2027/01/10/ann/a.jpg"
+		backend, other := c.createKey("root"), c.createKey("root")
+		bothKeys := adminapi.Trust{AccessKeys: []string{backend.accessKey, other.accessKey}}
+		role := c.putRole(bothKeys, ownPhotos)
+		ended, continued := backend.assumeRole(role, "ann"), other.assumeRole(role, "ann")
+		c.putRole(adminapi.Trust{AccessKeys: []string{other.accessKey}}, ownPhotos)
+		c.putRole(bothKeys, ownPhotos)
+		c.refreshMaps()
+		ended.send("PUT", key, "", nil).expectError(403, "InvalidAccessKeyId")
+		continued.putKeys(key)
+		backend.assumeRole(role, "ann").putKeys(key)
+	})
+}
+
+func TestRevocationOfAKeysSessionsIncludesItsAssumedRoles(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		backend := c.createKey("root")
+		role := c.putRole(adminapi.Trust{AccessKeys: []string{backend.accessKey}}, statement{"Allow", "s3:*", "/*"})
+		ann, bob := backend.assumeRole(role, "ann"), backend.assumeRole(role, "bob")
+		revokeSessions := func(subject *string) {
+			if _, err := adminapi.RevokeSessions.Call(t.Context(), c.cluster.admin, adminapi.SessionRequest{ID: backend.accessKey, Subject: subject}); err != nil {
+				t.Fatal(err)
+			}
+			c.refreshMaps()
+		}
+		revokeSessions(new("ann"))
+		ann.send("PUT", "key", "", nil).expectError(403, "InvalidAccessKeyId")
+		bob.putKeys("key")
+		revokeSessions(nil)
+		bob.send("PUT", "key", "", nil).expectError(403, "InvalidAccessKeyId")
+		backend.assumeRole(role, "bob").putKeys("key")
+	})
+}

@@ -23,16 +23,17 @@ const (
 
 // Claims is the content of a session token.
 type Claims struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IssuerId      string                 `protobuf:"bytes,1,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`                 // The access key or the role whose rights the session has.
-	IssuerVersion uint64                 `protobuf:"varint,2,opt,name=issuer_version,json=issuerVersion,proto3" json:"issuer_version,omitempty"` // The modified_version of the issuer's row when the session began.
-	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	ExpiresMs     int64                  `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // In cluster time.
-	Policy        string                 `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`                         // Empty: the session has all rights of its issuer.
-	AssumerId     string                 `protobuf:"bytes,6,opt,name=assumer_id,json=assumerId,proto3" json:"assumer_id,omitempty"`  // The access key that has assumed the role, if any.
-	Nonce         uint64                 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IssuerId       string                 `protobuf:"bytes,1,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`                 // The access key or the role whose rights the session has.
+	IssuerVersion  uint64                 `protobuf:"varint,2,opt,name=issuer_version,json=issuerVersion,proto3" json:"issuer_version,omitempty"` // The modified_version of the issuer's row when the session began.
+	Subject        string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	ExpiresMs      int64                  `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // In cluster time.
+	Policy         string                 `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`                         // Empty: the session has all rights of its issuer.
+	AssumerId      string                 `protobuf:"bytes,6,opt,name=assumer_id,json=assumerId,proto3" json:"assumer_id,omitempty"`  // The access key that has assumed the role, if any.
+	Nonce          uint64                 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	AssumerVersion uint64                 `protobuf:"varint,8,opt,name=assumer_version,json=assumerVersion,proto3" json:"assumer_version,omitempty"` // The modified_version of the row of assumer_id. Releases before 0.6.0 omit and ignore it.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Claims) Reset() {
@@ -114,11 +115,18 @@ func (x *Claims) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Claims) GetAssumerVersion() uint64 {
+	if x != nil {
+		return x.AssumerVersion
+	}
+	return 0
+}
+
 var File_internal_session_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_internal_session_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"(internal/session/sessionpb/session.proto\x12\x10tristore.session\"\xd2\x01\n" +
+	"(internal/session/sessionpb/session.proto\x12\x10tristore.session\"\xfb\x01\n" +
 	"\x06Claims\x12\x1b\n" +
 	"\tissuer_id\x18\x01 \x01(\tR\bissuerId\x12%\n" +
 	"\x0eissuer_version\x18\x02 \x01(\x04R\rissuerVersion\x12\x18\n" +
@@ -128,7 +136,8 @@ const file_internal_session_sessionpb_session_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12\x1d\n" +
 	"\n" +
 	"assumer_id\x18\x06 \x01(\tR\tassumerId\x12\x14\n" +
-	"\x05nonce\x18\a \x01(\x06R\x05nonceB9Z7github.com/tristore/tristore/internal/session/sessionpbb\x06proto3"
+	"\x05nonce\x18\a \x01(\x06R\x05nonce\x12'\n" +
+	"\x0fassumer_version\x18\b \x01(\x04R\x0eassumerVersionB9Z7github.com/tristore/tristore/internal/session/sessionpbb\x06proto3"
 
 var (
 	file_internal_session_sessionpb_session_proto_rawDescOnce sync.Once

@@ -32,6 +32,7 @@ func (m *Claims) CloneVT() *Claims {
 	r.Policy = m.Policy
 	r.AssumerId = m.AssumerId
 	r.Nonce = m.Nonce
+	r.AssumerVersion = m.AssumerVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -68,6 +69,9 @@ func (this *Claims) EqualVT(that *Claims) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.AssumerVersion != that.AssumerVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -109,6 +113,11 @@ func (m *Claims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AssumerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssumerVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -187,6 +196,9 @@ func (m *Claims) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 9
+	}
+	if m.AssumerVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssumerVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -397,6 +409,25 @@ func (m *Claims) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumerVersion", wireType)
+			}
+			m.AssumerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AssumerVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
