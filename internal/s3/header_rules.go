@@ -169,6 +169,8 @@ func (r *request) checkHeaderValue(name, value string, rule *headerRule) error {
 		return rule.errEmpty
 	case value == "" && (rule.allowsEmpty || isRead), isRead && isOptimizationHeader(name):
 		return nil
+	case isRead && name == "X-Amz-Tagging-Directive" && value == "ACCESS": // mc asks MinIO for the tags, and works without them.
+		return nil
 	case value == "":
 		return errInvalidArgument.withMessage("The header %s is empty.", strings.ToLower(name))
 	case rule.operations != nil && !slices.Contains(rule.operations, r.operation.name):

@@ -32,7 +32,7 @@ func (c *selfCopy) keepsBytes() bool {
 
 // checkChanges refuses a copy that changes nothing, unless it restores the null version of a versioned bucket.
 func (c *selfCopy) checkChanges() error {
-	if !c.keepsBytes() || c.replacesMetadata() || c.requestsEncryption() {
+	if !c.keepsBytes() || c.replacesMetadata() || c.requestsEncryption() || c.getHeader("X-Amz-Storage-Class") != "" {
 		return nil
 	}
 	if c.selectsNullVersion {
@@ -40,7 +40,7 @@ func (c *selfCopy) checkChanges() error {
 			return err
 		}
 	}
-	return errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm, or request encryption.")
+	return errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm, or request encryption or a storage class.")
 }
 
 // findCurrentObject returns the object that the copy supersedes, or nil.
@@ -89,10 +89,10 @@ func (c *selfCopy) commitCopy() (info object.Info, err error) {
 	return info, err
 }
 
-// replaceMetadata conflicts with a change of the source's metadata only if the copy depends on its tags or its time.
+// replaceMetadata conflicts with a change of the source's metadata unless the copy replaces it, and depends on neither its tags nor its time.
 func (c *selfCopy) replaceMetadata(conditions object.Conditions) (object.Info, error) {
 	sourceConditions := c.getCopySourceConditions()
-	if c.replacesTags() || sourceConditions.ifModifiedSince != "" || sourceConditions.ifUnmodifiedSince != "" {
+	if !c.replacesMetadata() || c.replacesTags() || sourceConditions.ifModifiedSince != "" || sourceConditions.ifUnmodifiedSince != "" {
 		conditions.IfCurrent = c.source
 	}
 	return c.store.ReplaceMetadata(c.ctx, c.source, c.metadata, conditions)

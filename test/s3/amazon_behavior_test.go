@@ -56,3 +56,19 @@ func TestLifecycleConfigurationIsReturnedAsItWasSent(t *testing.T) {
 		c.send("GET", "", "lifecycle", nil).expectHeader(sizeHeader, "varies_by_storage_class")
 	})
 }
+
+func TestSelfCopyWithTheStorageClassSucceeds(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.put("key", "content", "x-amz-meta-camera", "a")
+		c.send("PUT", "key", "", nil, "x-amz-copy-source", c.bucket+"/key", "x-amz-storage-class", "STANDARD").expectStatus(200)
+		c.get("key").expectBody("content").expectHeader("x-amz-meta-camera", "a")
+	})
+}
+
+func TestReadAcceptsTheTaggingDirectiveOfMinIO(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		c.put("key", "content")
+		c.get("key", "x-amz-tagging-directive", "ACCESS").expectStatus(200).expectBody("content")
+		c.send("PUT", "copy", "", nil, "x-amz-copy-source", c.bucket+"/key", "x-amz-tagging-directive", "ACCESS").expectError(400, "InvalidArgument")
+	})
+}

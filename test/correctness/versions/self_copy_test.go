@@ -102,3 +102,22 @@ func TestRepeatedCopyDoesNotNameTheSourceOfItsFirstAttempt(t *testing.T) {
 		}
 	})
 }
+
+func TestSelfCopyThatKeepsTheMetadataRevertsNoChangeOfIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1})
+		for _, gatewayIndex := range f.ListNodes() {
+			f.RequireSuccess(http.MethodPut, "key", "content", "X-Amz-Meta-State", "old")
+			f.SendRequest(gatewayIndex, http.MethodDelete, "other", "") // The gateway learns the route.
+			replaced := f.StartRequest(gatewayIndex, http.MethodPut, "key", "", "X-Amz-Copy-Source", testcluster.Bucket+"/key",
+				"X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-State", "new")
+			time.Sleep(5 * time.Millisecond)
+			kept := f.SendRequest(gatewayIndex, http.MethodPut, "key", "", "X-Amz-Copy-Source", testcluster.Bucket+"/key", "X-Amz-Server-Side-Encryption", "AES256")
+			statuses := []int{(<-replaced).Status, kept.Status}
+			if actual := f.RequireSuccess(http.MethodHead, "key", "").Header.Get("X-Amz-Meta-State"); actual != "new" || slices.Max(statuses) != http.StatusOK {
+				t.Fatalf("gateway %d: the statuses are %v and the state is %q, expected 200 and new", gatewayIndex, statuses, actual)
+			}
+		}
+	})
+}
