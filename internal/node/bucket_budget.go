@@ -69,9 +69,9 @@ func (b budgetedBuckets) checkAddedBytes(addedBytes int64) error {
 	return nil
 }
 
+// countDocumentBytes omits what a full budget must not refuse: the public access block, and the prefixes that inventories record.
 func countDocumentBytes(bucket *clusterpb.Bucket) int64 {
-	return int64((&clusterpb.Bucket{
-		CorsXml: bucket.CorsXml, LifecycleRules: bucket.LifecycleRules, Tags: bucket.Tags,
-		Replication: bucket.Replication, Inventories: bucket.Inventories,
-	}).SizeVT())
+	exempt := cluster.CopyWithoutDocuments(bucket)
+	exempt.Access, exempt.InventoryPrefixes = bucket.Access, bucket.InventoryPrefixes
+	return int64(bucket.SizeVT() - exempt.SizeVT() + len(bucket.Access.GetPolicy()))
 }

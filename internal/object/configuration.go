@@ -39,7 +39,7 @@ func (s *Store) ConfigureBucket(ctx context.Context, bucketID uint64, modify fun
 	if err != nil {
 		return err
 	}
-	if err = s.cancelBucketDeletion(ctx, bucketID); err == nil {
+	if err = s.CancelBucketDeletion(ctx, bucketID); err == nil {
 		err = s.ApplyConfiguration(ctx, bucket)
 	}
 	if err == nil || errors.Is(err, ErrNoSuchBucket) || errors.Is(err, cluster.ErrBucketNotFound) {
@@ -69,8 +69,8 @@ func (s *Store) ApplyConfiguration(ctx context.Context, bucket *clusterpb.Bucket
 	return nil
 }
 
-// cancelBucketDeletion makes a running DeleteBucketIf check the configuration again, or returns ErrNoSuchBucket.
-func (s *Store) cancelBucketDeletion(ctx context.Context, bucketID uint64) error {
+// CancelBucketDeletion makes a running DeleteBucketIf check the configuration again, or returns ErrNoSuchBucket.
+func (s *Store) CancelBucketDeletion(ctx context.Context, bucketID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, configurationTimeout)
 	defer cancel()
 	return s.scanIndex(ctx, bucketID, func(ctx context.Context) error { return s.config.Index.CancelBucketDeletion(ctx, bucketID) })

@@ -137,10 +137,17 @@ func (r *request) checkRequest(header http.Header) error {
 			return err
 		}
 	}
-	if owner := header.Get("X-Amz-Expected-Bucket-Owner"); owner != "" {
-		return r.requireCheck(func() error { return r.checkExpectedOwner(r.bucket, owner) })
+	if header.Get("X-Amz-Acl") != "" && !isReadMethod(r.http.Method) {
+		if err := r.requireCheck(r.checkRequestedACL); err != nil {
+			return err
+		}
 	}
-	return nil
+	if owner := header.Get("X-Amz-Expected-Bucket-Owner"); owner != "" {
+		if err := r.requireCheck(func() error { return r.checkExpectedOwner(r.bucket, owner) }); err != nil {
+			return err
+		}
+	}
+	return r.confirmInitialObjectLock()
 }
 
 // checkOverride refuses a request in which the header name cancels the header overriddenName, and only the latter is signed.

@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"regexp"
@@ -51,12 +52,17 @@ func (r *request) createBucket() error {
 	if err := r.addRequestedObjectLock(requested); err != nil {
 		return err
 	}
-	bucket, err := r.claimBucketName(requested)
-	if err == nil && requested.ObjectLock != nil {
-		err = r.store.ApplyConfiguration(r.ctx, bucket)
+	if err := r.confirmBucket(); err != nil { // Unlike a failure of the creation, that of the refresh is a refusal.
+		return err
 	}
+	bucket, err := r.claimBucketName(requested)
 	if err != nil {
 		return err
+	}
+	if requested.ObjectLock != nil {
+		if err := r.store.ApplyConfiguration(r.ctx, bucket); err != nil { // It must not become a refusal.
+			return fmt.Errorf("the bucket exists, but the index does not have its object lock yet: %s", err.Error())
+		}
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeEmpty(http.StatusOK)
@@ -145,9 +151,6 @@ func (r *request) headBucket() error {
 }
 
 func (r *request) deleteBucket() error {
-	if err := r.confirmBucket(); err != nil {
-		return err
-	}
 	if err := r.checkRestrictedBucketDeletion(); err != nil {
 		return err
 	}
@@ -159,26 +162,28 @@ func (r *request) deleteBucket() error {
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-// checkRestrictedBucketDeletion keeps a principal from removing, with the bucket, settings that it cannot change.
-func (r *request) checkRestrictedBucketDeletion() error {
-	if r.principal.KeyPolicy == nil && r.claims == nil && r.bucket.Access.GetPolicy() == "" {
-		return nil
+// listProtectedSettings returns, by the action that changes it, whether bucket has each setting that protects or follows its objects.
+func listProtectedSettings(bucket *clusterpb.Bucket) map[policy.Action]bool {
+	return map[policy.Action]bool{
+		policy.PutBucketVersioning:              bucket.Versioning != clusterpb.Versioning_VERSIONING_OFF,
+		policy.PutLifecycleConfiguration:        len(bucket.LifecycleRules) > 0,
+		policy.PutBucketObjectLockConfiguration: bucket.ObjectLock != nil,
+		policy.DeleteBucketPolicy:               bucket.Access.GetPolicy() != "",
+		policy.PutBucketPublicAccessBlock:       bucket.Access.GetPublicAccessBlock() != nil,
+		policy.PutBucketNotification:            bucket.Feed != nil || len(bucket.NotificationRules) > 0,
+		policy.PutReplicationConfiguration:      bucket.Replication != nil,
+		policy.PutInventoryConfiguration:        len(bucket.Inventories) > 0,
 	}
+}
+
+// checkRestrictedBucketDeletion repeats the request's checks on a current map. It also keeps a principal from removing,
+// with the bucket, settings that it cannot change.
+func (r *request) checkRestrictedBucketDeletion() error {
 	if err := r.refreshMap(); err != nil {
 		return err
 	}
-	bucket := r.clusterMap.Buckets[r.bucket.Id]
-	for action, isConfigured := range map[policy.Action]bool{
-		policy.PutBucketVersioning:              bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_OFF,
-		policy.PutLifecycleConfiguration:        len(bucket.GetLifecycleRules()) > 0,
-		policy.PutBucketObjectLockConfiguration: bucket.GetObjectLock() != nil,
-		policy.DeleteBucketPolicy:               bucket.GetAccess().GetPolicy() != "",
-		policy.PutBucketPublicAccessBlock:       bucket.GetAccess().GetPublicAccessBlock() != nil,
-		policy.PutBucketNotification:            len(bucket.GetNotificationRules()) > 0,
-		policy.PutReplicationConfiguration:      bucket.GetReplication() != nil,
-		policy.PutInventoryConfiguration:        len(bucket.GetInventories()) > 0,
-	} {
-		if isConfigured && !r.allows(bucket, "", action) {
+	for action, isConfigured := range listProtectedSettings(r.bucket) {
+		if isConfigured && !r.allows(r.bucket, "", action) {
 			return errAccessDenied.withMessage("Deleting this bucket would remove a configuration that only %v can change. No scope has that right.", action)
 		}
 	}

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -44,12 +45,23 @@ func (r *request) findConfiguredBucket(info *object.Info) *clusterpb.Bucket {
 // once a metadata recovery would keep the change, because the former configuration can grant rights, delete objects or send them out.
 func (r *request) finishConfiguration(description slog.Attr, changeErr error) error {
 	if changeErr == nil {
-		ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
-		defer cancel()
-		if err := r.confirmArchive(ctx); err != nil {
-			changeErr = fmt.Errorf("the change is in effect, but not in the recovery extents yet: %s", err.Error())
-		}
+		changeErr = r.confirmChange()
 	}
 	r.logConfiguration(description, changeErr)
 	return changeErr
+}
+
+// confirmChange returns no refusal, because the change is in effect, unless the bucket is gone.
+func (r *request) confirmChange() error {
+	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
+	defer cancel()
+	if err := r.confirmArchive(ctx); err != nil {
+		return fmt.Errorf("the change is in effect, but not in the recovery extents yet: %s", err.Error())
+	}
+	// A deletion of the bucket may have passed checkRestrictedBucketDeletion before the change.
+	err := r.store.CancelBucketDeletion(r.ctx, r.bucket.Id)
+	if err != nil && !errors.Is(err, object.ErrNoSuchBucket) {
+		return fmt.Errorf("the change is in effect, but a deletion of the bucket may not observe it: %s", err.Error())
+	}
+	return err
 }

@@ -146,6 +146,9 @@ func (r *request) execute() error {
 	}
 	switch {
 	case !r.isBodyOpened:
+		if err := r.confirmInitialObjectLock(); err != nil {
+			return err
+		}
 		return r.operation.handle(r)
 	case r.bucket.GetId() != staleBucketID:
 		return flow.ErrConcurrentChange

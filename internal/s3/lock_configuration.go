@@ -43,6 +43,14 @@ func (r *request) confirmObjectLock() error {
 	return errObjectLockDisabled
 }
 
+// confirmInitialObjectLock keeps a write from preceding the versioning of a bucket that was created with object lock.
+func (r *request) confirmInitialObjectLock() error {
+	if r.bucket.GetObjectLock() == nil || r.bucket.AppliedConfigurationVersion != 0 || r.key == "" || isReadMethod(r.http.Method) {
+		return nil
+	}
+	return r.confirmConfiguration()
+}
+
 // addRequestedObjectLock gives the bucket of a CreateBucket the object lock that the request asks for.
 func (r *request) addRequestedObjectLock(bucket *clusterpb.Bucket) error {
 	if !strings.EqualFold(r.getHeader(bucketLockHeader), "true") {

@@ -158,12 +158,8 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 		if bucket.State == clusterpb.Bucket_DELETED {
 			return nil, nil
 		}
+		bucket = cluster.CopyWithoutDocuments(bucket)
 		bucket.State = clusterpb.Bucket_DELETED
-		bucket.CorsXml = nil
-		bucket.LifecycleRules, bucket.NotificationRules = nil, nil
-		bucket.Tags = nil
-		bucket.Access = nil
-		bucket.Replication, bucket.Inventories, bucket.InventoryPrefixes = nil, nil, nil
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 }

@@ -29,6 +29,7 @@ func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
 		for query, document := range map[string]string{
 			"":           "<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>",
 			"?cors":      "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule></CORSConfiguration>",
+			"?policy":    denyingPolicy,
 			"?lifecycle": "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>",
 		} {
 			if actual := f.SendRequest(0, http.MethodPut, query, document); !strings.Contains(actual.Body, "TooManyBuckets") {
@@ -36,5 +37,6 @@ func TestBucketConfigurationsAreLimitedByMemory(t *testing.T) {
 			}
 		}
 		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.RequireSuccess(http.MethodPut, "?publicAccessBlock", "<PublicAccessBlockConfiguration/>")
 	})
 }

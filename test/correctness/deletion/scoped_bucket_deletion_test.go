@@ -36,3 +36,25 @@ func TestScopedBucketDeletionAndVersioningExcludeEachOther(t *testing.T) {
 		})
 	}
 }
+
+func TestBucketDeletionObservesEveryConcurrentSetting(t *testing.T) {
+	t.Parallel()
+	for query, document := range map[string]string{
+		"?policy":            `{"Statement":{"Effect":"Deny","Principal":"*","Action":"s3:PutObject","Resource":"*"}}`,
+		"?publicAccessBlock": "<PublicAccessBlockConfiguration><BlockPublicPolicy>true</BlockPublicPolicy></PublicAccessBlockConfiguration>",
+		"?feed":              "",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := fixture.New(t, testcluster.Options{Seed: 1, Hook: func(_ context.Context, nodeIndex int, point fault.Point) {
+				if point == index.PointBucketBeforeDecision && nodeIndex == 1 {
+					time.Sleep(5 * time.Second)
+				}
+			}})
+			deleted := f.NewScopedClient().StartRequest(1, http.MethodDelete, "", "")
+			time.Sleep(time.Second)
+			if configured, deletion := f.SendRequest(0, http.MethodPut, query, document), <-deleted; configured.Status >= 300 || deletion.Status != http.StatusForbidden {
+				t.Errorf("PUT %s returned %d and DeleteBucket %d, expected success and 403", query, configured.Status, deletion.Status)
+			}
+		})
+	}
+}
