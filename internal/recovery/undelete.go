@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -77,11 +76,13 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	if bucket == nil {
 		return nil, fmt.Errorf("bucket %q does not exist; create it again if it was deleted", destinationName)
 	}
-	now, err := c.control.WaitForTime(ctx)
+	endHold, err := c.holdQuarantines(ctx, request.Since)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkUndeleteTime(request.Since, now); err != nil {
+	defer endHold()
+	now, err := c.control.WaitForTime(ctx)
+	if err != nil {
 		return nil, err
 	}
 	unarchived := c.waitForLog(ctx, now.UnixMilli())
@@ -111,15 +112,6 @@ func (u *undeletion) reportGap(gap string) {
 	if !slices.Contains(u.gaps, gap) {
 		u.gaps = append(u.gaps, gap)
 	}
-}
-
-func (c *Client) checkUndeleteTime(since, now time.Time) error {
-	earliest := now.Add(-cluster.Duration(c.control.Map().Settings().QuarantinePeriodMs))
-	if since.Before(earliest) || since.After(now) {
-		return fmt.Errorf("the time is %s, expected one within quarantine_period: from %s to %s",
-			since.UTC().Format(time.RFC3339), earliest.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
-	}
-	return nil
 }
 
 // undeletion is one call of Undelete.

@@ -46,13 +46,14 @@ func planAction(row *clusterpb.Extent, collectableEpoch uint64, now time.Time, q
 
 // readPlan returns the row of an extent on which two sites agree, and its next step.
 func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.Extent, action, error) {
+	now := c.Clock.Now() // It precedes the read, because a hold makes the period grow with the time.
 	state, err := c.readDeletionState(ctx, extentID)
 	if err != nil {
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
 	period := extendQuarantinePeriod(state.QuarantinePeriod)
-	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period, state.ClockHistory), nil
+	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, now, period, state.ClockHistory), nil
 }
 
 // extendQuarantinePeriod covers the time in which the newest recovery point may have the extent as sealed, or lack the
