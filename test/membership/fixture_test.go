@@ -61,6 +61,8 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 				restrictToRole(&file.Nodes[gatewayOnly], config.RoleGateway)
 				restrictToRole(&file.Nodes[indexOnly], config.RoleIndex)
 				restrictToRole(&file.Nodes[storageOnly], config.RoleStorage)
+				_, err := (&config.Cluster{SecurityDirectory: securityDirectory}).InitializeSecurity()
+				f.requireNoError(err)
 				authority, err := pki.OpenAuthority(securityDirectory)
 				f.requireNoError(err)
 				upgraded := &file.Nodes[indexOnly]
