@@ -15,9 +15,6 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// maxArchiveAttempts waits of the control leader outlast the move of its log to another placement group.
-const maxArchiveAttempts = 4
-
 var (
 	errReadOnly = errors.New("a read-only administrator's key does not allow this request")
 	errRevoked  = errors.New("the access key of this request was revoked")
@@ -112,11 +109,7 @@ func (s *Service) confirmWithdrawal(ctx context.Context, changeErr error) error 
 	if changeErr != nil {
 		return changeErr
 	}
-	err := s.Control.ConfirmArchive(ctx)
-	for attempt := 1; attempt < maxArchiveAttempts && errors.Is(err, control.ErrNotArchived); attempt++ {
-		err = s.Control.ConfirmArchive(ctx)
-	}
-	switch {
+	switch err := s.Control.ConfirmArchive(ctx); {
 	case err == nil:
 		return nil
 	case errors.Is(err, control.ErrNotArchived):

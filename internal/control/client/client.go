@@ -266,7 +266,13 @@ func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
 
 // ConfirmArchive returns nil once a metadata recovery would keep every committed change of control, or
 // control.ErrNotArchived after a few seconds.
-func (c *Client) ConfirmArchive(ctx context.Context) error {
-	_, err := callLeader(ctx, c, control.ConfirmArchiveMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
+func (c *Client) ConfirmArchive(ctx context.Context) (err error) {
+	const maxAttemptCount = 4 // That many waits of the leader outlast the move of its log to another placement group.
+	for range maxAttemptCount {
+		_, err = callLeader(ctx, c, control.ConfirmArchiveMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
+		if !errors.Is(err, control.ErrNotArchived) {
+			break
+		}
+	}
 	return err
 }
