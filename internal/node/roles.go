@@ -105,7 +105,7 @@ func (n *Node) startIndex() {
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer: n.indexBackup, ListWitnessNodes: n.listWitnessNodes, KeepsWitnesses: n.keepsWitnesses, AsyncWitnesses: witnessDirectory{n.Control},
-			IsTimeKnown:   n.Control.IsTimeKnown,
+			IsTimeKnown:   n.Control.IsTimeConfirmed,
 			FindTimeEpoch: n.Control.FindTimeEpoch,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
@@ -213,7 +213,7 @@ func (n *Node) startGateway() error {
 	options := s3.Options{
 		Feeds: n.Feeds, IsStopping: n.isStopping.Load, Replicator: replicator, Inventories: inventories,
 		Store: n.Store, Keys: keys, Source: n.Control, Buckets: buckets, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
-		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, ListSiteTimes: n.Control.ListSiteTimes,
+		CheckAuthority: n.Control.Refusal, IsTimeKnown: n.Control.IsTimeKnown, IsTimeConfirmed: n.Control.IsTimeConfirmed, ListSiteTimes: n.Control.ListSiteTimes,
 		MaxConnections: int(n.cluster.S3.MaxConnections), DescriptorLimit: readDescriptorLimit(), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, ReadMaxMeasuredMs: n.Control.ReadMaxMeasuredMs, Logger: n.logger, Registerer: n.registry,
 		ConfirmRights: n.Control.ConfirmRights, CheckControl: n.Control.HeartbeatError,

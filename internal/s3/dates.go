@@ -15,7 +15,7 @@ func formatHTTPDate(date time.Time) string { return date.UTC().Format(http.TimeF
 
 // closeSecond is object.Store.CloseSecond at the start of the request. A local clock must not move a range's time floor.
 func (r *request) closeSecond(version *object.Object) *object.Object {
-	if version.IsSecondClosed || r.isTimeKnown != nil && !r.isTimeKnown() {
+	if version.IsSecondClosed || r.isTimeConfirmed != nil && !r.isTimeConfirmed() {
 		return version
 	}
 	return r.store.CloseSecond(r.ctx, version, r.now().Add(-time.Since(r.startTime)))

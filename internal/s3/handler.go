@@ -45,6 +45,7 @@ type handler struct {
 	checkAuthority    func() error
 	confirmRights     func(context.Context) error
 	checkControl      func() error
+	isTimeConfirmed   func() bool
 	isTimeKnown       func() bool
 	listSiteTimes     func() []time.Time
 	readMaxMeasuredMs func() int64
@@ -78,6 +79,7 @@ func newHandler(options Options) *handler {
 		recorder: options.Recorder,
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
+	h.isTimeConfirmed = options.IsTimeConfirmed
 	h.checkAuthority, h.isTimeKnown, h.listSiteTimes = options.CheckAuthority, options.IsTimeKnown, options.ListSiteTimes
 	h.confirmArchive, h.identities.Client = options.ConfirmArchive, options.IdentityClient
 	h.identities.OnFetchError = func(providerURL string, err error) {

@@ -61,6 +61,8 @@ type Options struct {
 	Recorder *trace.Recorder
 	// IsTimeKnown, if set, is false while Now returns the local clock.
 	IsTimeKnown func() bool
+	// IsTimeConfirmed, if set, is false while Now must not be stored.
+	IsTimeConfirmed func() bool
 	// ListSiteTimes is required with IsTimeKnown. It returns the clocks of the sites, in ascending order, while they disagree.
 	ListSiteTimes func() []time.Time
 	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.

@@ -86,6 +86,7 @@ type Client struct {
 	logger    *slog.Logger
 	transport *rpc.Transport
 	clock     *control.Clock
+	jumps     jumpDetector
 	siteTimes atomic.Pointer[siteTimes]
 	// measuredOriginNs is the leader's last measured time minus the boot clock at its arrival, or zero.
 	measuredOriginNs atomic.Int64
@@ -206,6 +207,7 @@ func (c *Client) Start(transport *rpc.Transport) {
 	c.goroutines.Go(c.runPeerMapFetches)
 	c.goroutines.Go(c.runKeyPolls)
 	c.goroutines.Go(c.runHintFlushes)
+	c.goroutines.Go(c.runJumpDetection)
 }
 
 // Config returns the configuration, which must not be modified. Start completes its Node.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // Now returns the cluster time, which the wall clocks of no single node or site can move. It keeps
@@ -19,8 +21,21 @@ func (c *Client) Now() time.Time { return c.clock.Now() }
 // IsTimeKnown reports whether this process has received the cluster time. It never becomes false again.
 func (c *Client) IsTimeKnown() bool { return c.clock.IsKnown() }
 
-// WaitForTime returns the cluster time as soon as it is known, or an error if ctx ends first.
-func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) { return c.clock.WaitForTime(ctx) }
+// IsTimeConfirmed is IsTimeKnown for a time that will be stored. It is false from a possible jump of the monotonic clock until the next heartbeat.
+func (c *Client) IsTimeConfirmed() bool { return c.clock.IsKnown() && !c.jumps.isSuspect() }
+
+// WaitForTime returns the cluster time as soon as it is confirmed, or an error if ctx ends first.
+func (c *Client) WaitForTime(ctx context.Context) (time.Time, error) {
+	for {
+		now, err := c.clock.WaitForTime(ctx)
+		if err != nil || !c.jumps.isSuspect() {
+			return now, err
+		}
+		if !timing.Sleep(ctx, control.RetryInterval) {
+			return time.Time{}, fmt.Errorf("control has not confirmed the cluster time since a pause of this node: %w", ctx.Err())
+		}
+	}
+}
 
 // FindTimeEpoch returns the time epoch of timeMs, which is an earlier result of Now or zero. It returns zero for a time
 // so far ahead that a reset must have followed it.
@@ -102,6 +117,7 @@ func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
 			c.maxMeasuredClock.SetTime(response.MeasuredTimeNs+int64(roundTrip), 0)
 		}
 		c.clock.Adjust(response.ClusterTimeNs, response.ClusterTimeNs+int64(roundTrip), response.TimeEpoch)
+		c.jumps.recordConfirmation(sentAt)
 	case len(response.SiteTimesNs) > 0:
 		c.siteTimes.Store(&siteTimes{timesNs: response.SiteTimesNs, receivedAt: sentAt})
 	}
