@@ -22,6 +22,15 @@ type rowFilter struct {
 	outage cluster.Outage
 	// isAllocatable caches the results of PlanAllocation.
 	isAllocatable map[outputKind]bool
+	// outputs caches the results of chooseGeometry by the reason and the geometry of the input.
+	outputs map[outputKind]chosenOutput
+	// isReencodingDeferred holds back the re-encodings that only add a site.
+	isReencodingDeferred bool
+}
+
+type chosenOutput struct {
+	geometry    erasure.Geometry
+	isPermitted bool
 }
 
 type outputKind struct {
@@ -30,7 +39,7 @@ type outputKind struct {
 }
 
 func newRowFilter(view View) *rowFilter {
-	return &rowFilter{view: view, outage: view.Map.FindOutage(), isAllocatable: map[outputKind]bool{}}
+	return &rowFilter{view: view, outage: view.Map.FindOutage(), isAllocatable: map[outputKind]bool{}, outputs: map[outputKind]chosenOutput{}}
 }
 
 func (f *rowFilter) canAllocate(kind outputKind) bool {
@@ -42,14 +51,28 @@ func (f *rowFilter) canAllocate(kind outputKind) bool {
 	return isAllocatable
 }
 
+func (f *rowFilter) chooseOutput(reason clusterpb.RepackReason, inputGeometry uint32) (erasure.Geometry, bool) {
+	input := outputKind{reason, erasure.Geometry(inputGeometry)}
+	output, isKnown := f.outputs[input]
+	if !isKnown {
+		output.geometry, output.isPermitted = chooseGeometry(f.view.Map, f.outage, reason, input.geometry)
+		f.outputs[input] = output
+	}
+	return output.geometry, output.isPermitted
+}
+
 func (f *rowFilter) getOutputGeometry(row *clusterpb.Extent) erasure.Geometry {
-	geometry, _ := f.outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
+	geometry, _ := f.chooseOutput(row.RepackReason, row.Geometry)
 	return geometry
 }
 
 // admitsRow is false while the rewrite is paused. Unless it is urgent, an extent that lacks a shard is left to repair.
 func (f *rowFilter) admitsRow(row *clusterpb.Extent) bool {
-	geometry, isPermitted := chooseOutputGeometry(f.view.Map, f.outage, row, f.view.NowMs)
+	geometry, isPermitted := f.chooseOutput(row.RepackReason, row.Geometry)
+	// Without the absent site, a re-encoding can only correct parity or erase garbage. Those two are never deferred.
+	if row.RepackReason == clusterpb.RepackReason_REENCODE && (geometry != 0 || f.isReencodingDeferred) {
+		isPermitted = isPermitted && (row.HasWrongParity || row.GarbageBytes > 0 && f.view.Map.IsErasureDue(row, f.view.NowMs))
+	}
 	return isPermitted && (cluster.IsUrgent(row.RepackReason) || row.MissingSlots().IsEmpty()) && f.canAllocate(outputKind{row.RepackReason, geometry})
 }
 
@@ -58,7 +81,7 @@ func (f *rowFilter) admitsClass(class *clusterpb.ExtentClass) bool {
 	if class.State != clusterpb.Extent_SEALED || class.Unrecoverable || class.RepackReason <= clusterpb.RepackReason_NONE {
 		return false
 	}
-	geometry, isPermitted := f.outage.ChooseOutputGeometry(erasure.Geometry(class.Geometry))
+	geometry, isPermitted := f.chooseOutput(class.RepackReason, class.Geometry)
 	return isPermitted && f.canAllocate(outputKind{class.RepackReason, geometry})
 }
 

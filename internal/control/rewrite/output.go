@@ -8,11 +8,11 @@ import (
 
 // PlanAllocation returns the request for an output, and false while rewrites for that reason are paused.
 // Packing waits for the widest code and for spare capacity. The other reasons take the widest code that is
-// available, and compaction, which frees space, may use the reserve. geometry is a result of Outage.ChooseOutputGeometry,
+// available, and compaction, which frees space, may use the reserve. geometry is a result of chooseGeometry,
 // which must still apply.
 func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason, geometry erasure.Geometry) (cluster.AllocationRequest, bool) {
 	outage := clusterMap.FindOutage()
-	if current, isPermitted := outage.ChooseOutputGeometry(geometry); !isPermitted || current != geometry {
+	if current, isPermitted := chooseGeometry(clusterMap, outage, reason, geometry); !isPermitted || current != geometry {
 		return cluster.AllocationRequest{}, false
 	}
 	// An erasure may free almost nothing, and a rewrite without a site adds no protection.
@@ -32,12 +32,16 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason, geom
 	return request, request.RepackWidth > 0 && !clusterMap.AreDeletionsSuspended()
 }
 
-// chooseOutputGeometry returns the result of outage.ChooseOutputGeometry for row, and false also if that output would
-// gain nothing: without the absent site, a re-encoding can only correct parity or erase garbage.
-func chooseOutputGeometry(clusterMap *cluster.Map, outage cluster.Outage, row *clusterpb.Extent, nowMs int64) (erasure.Geometry, bool) {
-	geometry, isPermitted := outage.ChooseOutputGeometry(erasure.Geometry(row.Geometry))
-	if geometry != 0 && row.RepackReason == clusterpb.RepackReason_REENCODE {
-		return geometry, row.HasWrongParity || row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, nowMs)
+// chooseGeometry is outage.ChooseOutputGeometry, except that a compaction adds no shard to a site with a full drive. It
+// may use the reserve, and the deletion of an input that omits the site would return nothing there.
+func chooseGeometry(clusterMap *cluster.Map, outage cluster.Outage, reason clusterpb.RepackReason, input erasure.Geometry) (erasure.Geometry, bool) {
+	output, isPermitted := outage.ChooseOutputGeometry(input)
+	if site, hasTwoSites := input.ExcludedSite(); hasTwoSites && isPermitted && reason == clusterpb.RepackReason_COMPACT {
+		for _, entity := range clusterMap.Drives {
+			if entity.Full && clusterMap.IsDriveOnline(entity.Id) && int(clusterMap.Nodes[entity.NodeId].GetSite()) == site {
+				return input, true
+			}
+		}
 	}
-	return geometry, isPermitted
+	return output, isPermitted
 }

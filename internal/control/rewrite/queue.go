@@ -47,6 +47,7 @@ type View struct {
 	// Summaries may be nil. Every group is then listed to its end, and there is no minimum rate.
 	Summaries   map[uint32]*clusterpb.GroupSummary
 	ListExtents func(cluster.ExtentQuery) ([]*clusterpb.Extent, error)
+	Space       [cluster.SiteCount]SiteSpace
 }
 
 // lease describes the last attempt to rewrite an extent. It is never released: an extent that is still due when
@@ -55,6 +56,8 @@ type lease struct {
 	nodeID       uint32
 	expiryTime   time.Time
 	attemptCount int
+	// The shape of the input. It is zero if another leader has granted the lease.
+	geometry, blockCount uint32
 }
 
 // Queue is safe for concurrent use.
@@ -87,7 +90,8 @@ func (q *Queue) RenewLeases(nodeID uint32, extentIDs []uint64, settings *cluster
 	defer q.mutex.Unlock()
 	expiryTime := time.Now().Add(ComputeLeasePeriod(settings))
 	for _, extentID := range extentIDs {
-		q.leases[extentID] = lease{nodeID, expiryTime, max(q.leases[extentID].attemptCount, 1)}
+		previous := q.leases[extentID]
+		q.leases[extentID] = lease{nodeID, expiryTime, max(previous.attemptCount, 1), previous.geometry, previous.blockCount}
 	}
 }
 
@@ -114,6 +118,7 @@ func (q *Queue) LeaseBatch(ctx context.Context, view View, nodeID uint32, exclud
 		return &controlpb.RewriteLease{}, nil
 	}
 	filter := newRowFilter(view)
+	filter.isReencodingDeferred = q.isReencodingDeferred(view)
 	if time.Since(q.listingTime) >= cluster.Duration(settings.CollectionIntervalMs)/2 {
 		q.deleteOldLeases(settings)
 		candidates, err := q.listCandidates(view, filter)
@@ -193,7 +198,7 @@ func (q *Queue) recordGrant(nodeID uint32, granted *controlpb.RewriteLease, sett
 	defer q.mutex.Unlock()
 	expiryTime := time.Now().Add(ComputeLeasePeriod(settings))
 	for _, row := range granted.Inputs {
-		q.leases[row.Id] = lease{nodeID, expiryTime, q.leases[row.Id].attemptCount + 1}
+		q.leases[row.Id] = lease{nodeID, expiryTime, q.leases[row.Id].attemptCount + 1, row.Geometry, row.BlockCount}
 	}
 }
 
