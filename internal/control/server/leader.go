@@ -42,6 +42,8 @@ type leader struct {
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
 	rewrites        *rewrite.Queue
+	// finishedScrubMs is that of state.Lister.
+	finishedScrubMs atomic.Int64
 	// overdueWork is nil before the first scan.
 	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 
@@ -123,7 +125,7 @@ func (l *leader) readExtents(ctx context.Context, read func(state.Lister) error)
 	m := l.getMap()
 	lease := cluster.Duration(m.Settings().WriterLeaseMs)
 	return read(state.Lister{
-		Reader: view, Map: m, NowMs: l.timeSource.Now().UnixMilli(),
+		Reader: view, Map: m, NowMs: l.timeSource.Now().UnixMilli(), FinishedScrubMs: l.finishedScrubMs.Load(),
 		IsWriterDead: func(writerID uint64) bool { return l.liveness.isWriterDead(writerID, lease) },
 	})
 }

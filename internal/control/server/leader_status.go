@@ -109,6 +109,9 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
 			return err
 		}
+		if requestedMs := lister.Map.Header.ScrubRequestedMs; status.OldestScrubMs == 0 || status.OldestScrubMs > requestedMs {
+			l.finishedScrubMs.Store(requestedMs)
+		}
 		return lister.VisitOpenExtents(func(row *clusterpb.Extent, isAbandoned bool) {
 			if isAbandoned {
 				status.AbandonedExtentCount++

@@ -71,6 +71,18 @@ type Lister struct {
 	Map          *cluster.Map
 	NowMs        int64
 	IsWriterDead func(writerID uint64) bool
+	// FinishedScrubMs is the time of a request for a scrub that is known to have no extent left, or zero.
+	FinishedScrubMs int64
+}
+
+// extendToScrubRequest returns the last time of a quarantine to examine: maxRank, or any while a request is unfinished, because
+// an extent can be quarantined before its turn. A request counts for one scrub_period, which bounds these scans.
+func (l Lister) extendToScrubRequest(maxRank int64) int64 {
+	requestedMs := l.Map.Header.ScrubRequestedMs
+	if requestedMs != 0 && requestedMs != l.FinishedScrubMs && l.NowMs-requestedMs < l.Map.Settings().ScrubPeriodMs {
+		return math.MaxInt64
+	}
+	return maxRank
 }
 
 // ListExtents returns the first query.Limit selected rows.
@@ -165,7 +177,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 	case cluster.UnscrubbedExtents:
 		dueMs := max(l.NowMs-l.Map.ComputeScrubDueAgeMs(), header.ScrubRequestedMs)
 		// scrubIndex omits the quarantined extents. Their quarantine counts as a scrub, so that this normally reads none of them.
-		maxRanks = map[workIndex]int64{scrubIndex: dueMs, quarantineIndex: dueMs, openIndex: 0}
+		maxRanks = map[workIndex]int64{scrubIndex: dueMs, quarantineIndex: l.extendToScrubRequest(dueMs), openIndex: 0}
 		isSelected = func(row *clusterpb.Extent) bool { return l.Map.IsScrubDue(row, l.NowMs) }
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
@@ -306,7 +318,7 @@ func (l Lister) FindOldestScrub() (int64, error) {
 		if err != nil || requestedMs == 0 || oldestMs != 0 && oldestMs <= requestedMs {
 			break
 		}
-		err = l.visitIndexed(groupID, map[workIndex]int64{quarantineIndex: requestedMs}, 0, nil, func(row *clusterpb.Extent) error {
+		err = l.visitIndexed(groupID, map[workIndex]int64{quarantineIndex: l.extendToScrubRequest(requestedMs)}, 0, nil, func(row *clusterpb.Extent) error {
 			if l.Map.IsScrubbable(row) && cluster.FindVerifiedMs(row) <= requestedMs {
 				addExtent(row)
 			}
