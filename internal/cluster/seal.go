@@ -18,7 +18,7 @@ type Seal struct {
 	// IsProvisional leaves the extent open, because absent drives may hold further stripes. Repair and moves
 	// maintain the first BlockCount blocks meanwhile. Nothing is trimmed or collected.
 	IsProvisional bool
-	// MayBeLost marks a final seal of zero blocks whose extent may have had acknowledged stripes on lost drives. The row
+	// MayBeLost marks a final seal beyond which acknowledged stripes may have been lost with their drives or their headers. The row
 	// becomes unrecoverable, so that the index is searched or checkpoints replace it.
 	MayBeLost bool
 }

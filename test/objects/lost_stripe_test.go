@@ -55,3 +55,21 @@ func TestRebuildAndDrainEndWhileALostStripeStaysReported(t *testing.T) {
 		}
 	})
 }
+
+func TestLastStripeWithCorruptHeadersOnAllDrivesIsReported(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const gatewayIndex = 11
+		kept := generateBytes(1, 1000)
+		requireError(t, f.putThrough(f.Node(gatewayIndex).Store, "kept", kept), nil)
+		requireError(t, f.putThrough(f.Node(gatewayIndex).Store, "lost", generateBytes(2, 1000)), nil)
+		f.corruptStripe(f.getFirstLocator("lost"))
+		f.Kill(gatewayIndex)
+		f.Start(gatewayIndex)
+		f.waitForFindings("DATA_UNRECOVERABLE")
+		report, err := adminapi.ListDamaged.Call(t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+		if err != nil || len(report.Objects) != 1 || report.Objects[0].Key != "lost" {
+			t.Errorf("the damage report is %+v with error %v, expected only the key \"lost\"", report, err)
+		}
+		f.requireContent(0, "kept", kept)
+	}, "audit_period=24h")
+}

@@ -262,6 +262,9 @@ func RecordSeal(ctx context.Context, dependencies extent.Dependencies, seal clus
 	if row.BlockCount == 0 { // A trim would delete the files without a quarantine.
 		return row, nil
 	}
+	if row.Unrecoverable { // The collector moves out the records that are readable beyond the seal.
+		return row, nil
+	}
 	// A lower block count than that of seal rests on the control leader alone, so the scrubber confirms it.
 	if row.BlockCount < seal.BlockCount || dependencies.Source.Map().AreDeletionsSuspended() {
 		return row, nil

@@ -139,6 +139,8 @@ type stripeEvidence struct {
 	mayBeDurable bool
 	// mayBeLost is set if no header is left, but lost slots may have held an acknowledged stripe.
 	mayBeLost bool
+	// isDestroyed is set if the header is corrupt in so many slots that the stripe was probably acknowledged.
+	isDestroyed bool
 }
 
 // findSeal walks the stripes after s.prefix and returns the seal that ends before the first one that
@@ -172,7 +174,7 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 			if seal.IsProvisional = waitErr != nil; seal.IsProvisional {
 				waitErr = fmt.Errorf("%w: %w", extent.ErrSealProvisional, waitErr)
 			}
-			seal.MayBeLost = stripe.mayBeLost && seal.BlockCount == 0
+			seal.MayBeLost = stripe.isDestroyed || stripe.mayBeLost && seal.BlockCount == 0
 			return seal, partial, waitErr
 		case header.BlockCount == 0:
 			return cluster.Seal{}, nil, waitErr
@@ -217,7 +219,8 @@ func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry
 			return stripeEvidence{}, err
 		}
 	}
-	return stripeEvidence{decision: decisionDrop, mayBeLost: first.mayBeDurable(geometries) && !s.lost.IsEmpty()}, nil
+	isDestroyed := first.lost != s.lost && blockEvidence{lost: first.lost}.mayBeDurable(geometries)
+	return stripeEvidence{decision: decisionDrop, mayBeLost: first.mayBeDurable(geometries) && !s.lost.IsEmpty(), isDestroyed: isDestroyed}, nil
 }
 
 // assessStripe returns the evidence of the stripe of header. A single element of geometries is that of the earlier stripes.

@@ -247,6 +247,7 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		case fileLengths[slot] == nil:
 		case length < row.BlockCount:
 			damaged = damaged.With(slot)
+		case row.Unrecoverable && row.MeasuredMs == 0: // The collector has yet to move out the records beyond the seal.
 		case length > row.BlockCount && s.config.Now().Sub(time.UnixMilli(row.SealedMs)).Abs() > trimGracePeriod:
 			untrimmed = untrimmed.With(slot)
 		}
