@@ -185,6 +185,7 @@ func (s *Server) serveHost(ctx context.Context, host *replication.Host) {
 	goroutines.Go(func() { s.bootstrapGroup(ctx, host) })
 	goroutines.Go(func() { s.followConnectivity(ctx, host) })
 	goroutines.Go(func() { s.runConsistencyChecks(ctx, host) })
+	goroutines.Go(func() { s.runSecretPurge(ctx, host) })
 
 	var leaderTerm uint64
 	stopLeader := func() {}
