@@ -15,4 +15,10 @@ Matching a wildcard pattern takes up to the product of its length and the text's
 | One limit for the whole HTTP request | A bulk deletion evaluates concurrently, so the refused keys would vary between attempts. |
 | 100,000 steps for each evaluation | Chosen. The decision depends only on its input, and exceeding the limit refuses. |
 
-The worst bulk deletion still costs 20 times as much as an ordinary one.
+With that limit alone, the worst bulk deletion still cost 20 times as much as an ordinary one.
+
+## The limit for the whole request
+
+DeleteObjects now decides its keys in order, before it deletes any, so the reason against a shared limit is gone. With a session policy, the keys after the first 5 million steps are refused, which is a twentieth of the former worst case.
+Each key is also evaluated once instead of twice. Requests without a session policy have no such limit, because their sender chooses no pattern. The CPU time was not measured again.
+`TestSessionPolicyBoundsTheCostOfABulkDeletion` fails without the limit.

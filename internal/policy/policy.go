@@ -72,6 +72,9 @@ type Request struct {
 	matchStepCount int
 }
 
+// CountMatchSteps returns the cost of the last evaluation of r.
+func (r *Request) CountMatchSteps() int { return r.matchStepCount }
+
 // Decision is the result of Evaluate.
 type Decision uint8
 

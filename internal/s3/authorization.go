@@ -108,7 +108,7 @@ func (r *request) checkAction(bucket *clusterpb.Bucket, key string, action polic
 }
 
 // checkJobActions returns nil if the principal may perform actions on every key of bucket that starts with prefix.
-// A background job ignores policies, so the principal that configures it needs the rights that it uses.
+// A background job ignores the policies of keys, so the principal that configures it needs the rights that it uses.
 func (r *request) checkJobActions(bucket *clusterpb.Bucket, prefix string, actions ...policy.Action) error {
 	for _, action := range actions {
 		err := r.evaluate(bucket, policy.Request{Action: action, Key: prefix, IsEveryKey: !action.IsListing()})
@@ -132,7 +132,11 @@ func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (er
 			return err
 		}
 	}
-	switch policy.Evaluate(&partial) {
+	decision := policy.Evaluate(&partial)
+	if r.principal.SessionPolicy != nil {
+		r.sessionMatchStepCount.Add(int64(partial.CountMatchSteps()))
+	}
+	switch decision {
 	case policy.Allowed:
 		return nil
 	case policy.ExplicitlyDenied:

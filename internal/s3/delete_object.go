@@ -12,6 +12,11 @@ import (
 	"github.com/tristore/tristore/internal/policy"
 )
 
+// maxSessionMatchSteps bounds the cost of DeleteObjects, for which the holder of a session chooses both patterns and keys.
+const maxSessionMatchSteps = 5_000_000
+
+var errSessionTooComplex = errAccessDenied.withMessage("The session policy has too many wildcards for so many keys. Send fewer keys in a request.")
+
 func (r *request) deleteObject() error {
 	if r.query.Has("versionId") {
 		if err := r.confirmBypass(r.key); err != nil {
@@ -191,9 +196,12 @@ func (e *deleteEntry) isPlainDeletion() bool {
 func (r *request) authorizeEntries(entries []deleteEntry) error {
 	checkEntries := func() (hasAllRights bool) {
 		hasAllRights = true
+		r.sessionMatchStepCount.Store(0)
 		for index := range entries {
 			entry := &entries[index]
-			if entry.err = r.checkEntry(entry); entry.err != nil {
+			if r.sessionMatchStepCount.Load() > maxSessionMatchSteps {
+				entry.err = errSessionTooComplex
+			} else if entry.err = r.checkEntry(entry); entry.err != nil {
 				hasAllRights = hasAllRights && translateError(entry.err).status != http.StatusForbidden
 			} else if r.requestsBypass() && entry.fields.hasChild("VersionId") {
 				hasAllRights = hasAllRights && r.bypassesGovernance(entry.key)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -52,6 +53,8 @@ type request struct {
 	isAdmitted bool
 	// passedChecks holds the further conditions of requireCheck.
 	passedChecks []func() error
+	// sessionMatchStepCount is the cost of the evaluations with a session policy.
+	sessionMatchStepCount atomic.Int64
 
 	payload      payload
 	isBodyOpened bool

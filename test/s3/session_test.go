@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -229,5 +230,22 @@ func TestRevocationOfAKeysSessionsIncludesItsAssumedRoles(t *testing.T) {
 		revokeSessions(nil)
 		bob.send("PUT", "key", "", nil).expectError(403, "InvalidAccessKeyId")
 		backend.assumeRole(role, "bob").putKeys("key")
+	})
+}
+
+func TestSessionPolicyBoundsTheCostOfABulkDeletion(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, c client) {
+		var keys []string
+		for number := range 200 {
+			keys = append(keys, fmt.Sprint(strings.Repeat("a", 1000), number))
+		}
+		for pattern, isRefused := range map[string]bool{"/*.jpg": false, "/*" + strings.Repeat("?", 60) + "b": true} {
+			ann := c.federate("ann", c.formatPolicy("", statement{"Deny", "s3:DeleteObject", pattern}, statement{"Allow", "s3:DeleteObject", "/*"}))
+			body := formatDeleteRequest(keys...)
+			result := string(ann.send("POST", "", "delete", []byte(body), "Content-MD5", computeContentMD5(body)).expectStatus(200).body)
+			if strings.Contains(result, "Send fewer keys") != isRefused || !strings.Contains(result, "<Deleted>") {
+				t.Errorf("pattern %.20s: %d keys were deleted, expected a refusal of the last ones: %v", pattern, strings.Count(result, "<Deleted>"), isRefused)
+			}
+		}
 	})
 }

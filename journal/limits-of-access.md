@@ -1,0 +1,31 @@
+# Limits of access that remain
+
+A review of the journal listed these as open. Each was examined again; none of the arguments below was measured.
+
+## Presigned URLs after a restart with slow clocks
+
+If all nodes stop and return with clocks that are behind, a URL can outlive its expiry by the length of the outage. No rule can prevent that.
+
+Take two runs with the same disks. In one, the nodes are down for an hour and return with clocks that are an hour behind. In the other, they are down for a moment, and their clocks are right.
+Every file, every clock and every message is the same in both, and so is a request with a URL that had ten minutes left. One run must refuse it and the other must serve it.
+The three minutes after a metadata recovery are the same case: the last records of the time were lost with control, so the run equals one that stopped earlier.
+
+| Further evidence | Why it is not used |
+| --- | --- |
+| The clock of the third site, if that is right | It looks the same as one site that is ahead, which would then end every URL. Gateways use the latest site only while no two agree. |
+| The dates in signed requests | The holder of any key could end all URLs by signing with a later date. The URL's own date precedes the outage. |
+| Refusing all earlier URLs after each full restart | It turns the wrong answer of the first run into one of the second, which is the common one. |
+
+## Any key without scopes can set a compliance retention
+
+On Amazon S3, `s3:*` includes `s3:PutObjectRetention` too, and nobody can shorten such a retention. A scope or a policy withholds the right, and a bucket has no retentions unless its owner enables Object Lock.
+
+## A compromised gateway has every secret
+
+Signature Version 4 is a MAC, so whoever can verify a signature can also make one. A gateway must verify every key without a round trip, and while control is down.
+Keys that are derived for one day would only shorten the exposure, and the gateway also holds the master key, with which it reads every object. The remedy is the [runbook for a theft](../docs/incidents.md#after-the-theft-of-a-key).
+
+## One owner can create all 10,000 buckets
+
+This is neither impossible to fix nor Amazon's behavior, whose limit applies to each account. Every node caches every bucket, so the total must stay bounded, and a lower limit for each owner would refuse what a cluster with one owner
+may do today. A quota that the operator sets is a new feature, and was not built. Only an administrator creates owners, and a key with scopes on named buckets, or with a policy, cannot create others.
