@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/systembucket"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -268,6 +269,9 @@ func (j *job) putFile(ctx context.Context, name string, content []byte, contentT
 	file := manifestFile{Key: prefix + name, Size: len(content), MD5: fmt.Sprintf("%x", md5.Sum(content))}
 	target, err := findTarget(j.Source.Map(), j.bucket, j.inventory)
 	if err != nil {
+		return file, err
+	}
+	if err := new(policy.JobChecker).CheckActions(target, file.Key, policy.PutObject); err != nil {
 		return file, err
 	}
 	if !slices.Contains(target.InventoryPrefixes, prefix) {
