@@ -85,20 +85,28 @@ func (s *Service) expireFiles(ctx context.Context, task *jobs.Task, bucket *clus
 		if err != nil {
 			return false, err
 		}
-		for _, entry := range page.Entries {
+		for i, entry := range page.Entries {
 			query.StartAfter, query.VersionMarker = entry.Key, entry.FormatVersionMarker()
 			if !fileNamePattern.MatchString(entry.Key[len(prefix):]) {
 				continue
 			}
-			subject := lifecycle.Subject{Key: entry.Key, HasContent: !entry.IsDeleteMarker, Size: uint64(entry.Size)}
-			rule, _ := lifecycle.Rules(bucket.LifecycleRules).FindExpiration(subject, entry.Modified)
-			if rule != nil && !entry.IsNoncurrent || !s.Source.Map().Header.ClockHistory.HasElapsed(entry.Modified, now, Retention) {
+			// A marker outlasts the older versions of its key, which would otherwise become current again.
+			mayHideVersion := entry.IsDeleteMarker && (i+1 < len(page.Entries) && page.Entries[i+1].Key == entry.Key || i+1 == len(page.Entries) && page.IsTruncated)
+			if mayHideVersion || !s.Source.Map().Header.ClockHistory.HasElapsed(entry.Modified, now, Retention) {
 				hasFiles = true
 				continue
 			}
-			err := s.Store.Delete(ctx, object.Address{BucketID: bucket.Id, Key: entry.Key, VersionID: entry.VersionID}, object.Conditions{})
+			address := object.Address{BucketID: bucket.Id, Key: entry.Key, VersionID: entry.VersionID}
+			var isKept bool
+			var err error
+			if !entry.IsDeleteMarker {
+				isKept, err = s.isLeftToRule(ctx, address, entry.IsNoncurrent)
+			}
+			if err == nil && !isKept {
+				err = s.Store.Delete(ctx, address, object.Conditions{})
+			}
 			switch {
-			case errors.Is(err, object.ErrLocked), errors.Is(err, object.ErrRetentionUndecided):
+			case isKept, errors.Is(err, object.ErrLocked), errors.Is(err, object.ErrRetentionUndecided), errors.Is(err, object.ErrNoSuchKey):
 				hasFiles = true
 			case err != nil:
 				return false, err
@@ -110,4 +118,21 @@ func (s *Service) expireFiles(ctx context.Context, task *jobs.Task, bucket *clus
 			return hasFiles, nil
 		}
 	}
+}
+
+// isLeftToRule reports whether a lifecycle rule, and not Retention, decides when a version is deleted. It reads the present
+// rules, because a deletion by version ID is permanent.
+func (s *Service) isLeftToRule(ctx context.Context, address object.Address, isNoncurrent bool) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	version, err := s.Store.Get(ctx, address)
+	if err != nil {
+		return false, err
+	}
+	clusterMap, err := s.Source.RefreshMap(ctx)
+	if err != nil {
+		return false, err
+	}
+	subject := lifecycle.Subject{Key: address.Key, HasContent: true, Size: uint64(version.Size), Tags: version.Metadata.Tags}
+	return lifecycle.Rules(clusterMap.Buckets[address.BucketID].GetLifecycleRules()).ExpiresVersion(subject, isNoncurrent), nil
 }

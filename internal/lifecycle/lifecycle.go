@@ -79,6 +79,14 @@ func (r Rules) FindExpiration(subject Subject, modified time.Time) (first *clust
 	return first, firstTime
 }
 
+// ExpiresVersion reports whether a rule expires a version with content at some age, while it stays current or noncurrent.
+func (r Rules) ExpiresVersion(subject Subject, isNoncurrent bool) bool {
+	if isNoncurrent {
+		return r.findRule(subject, func(rule *clusterpb.LifecycleRule) bool { return rule.NoncurrentDays > 0 }) != nil
+	}
+	return r.findRule(subject, ExpiresCurrent) != nil
+}
+
 // AbortsUploads reports whether a rule aborts the incomplete uploads of key at some age.
 func (r Rules) AbortsUploads(key string) bool {
 	return r.findRule(Subject{Key: key}, ExpiresUploads) != nil

@@ -26,6 +26,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/jobs"
+	"github.com/tristore/tristore/internal/systembucket"
 	"github.com/tristore/tristore/internal/systembucket/systembuckettest"
 )
 
@@ -98,6 +99,26 @@ func (s laterSource) Map() *cluster.Map {
 	return &m
 }
 
+// runInventoryJobsAhead runs a second set of jobs, whose records are in bucket, for a few seconds at a later time.
+func (f *fixture) runInventoryJobsAhead(bucket systembucket.Bucket, offset time.Duration, isStep bool) {
+	for _, nodeIndex := range gatewayIndexes[1:] {
+		gateway := f.Node(nodeIndex)
+		var mapSource cluster.Source = gateway.Control
+		if !isStep {
+			mapSource = laterSource{gateway.Control, offset}
+		}
+		service := &inventory.Service{Config: inventory.Config{
+			Source: mapSource, Buckets: gateway.Control, Store: gateway.Store, Index: gateway.Index, Feeds: gateway.Feeds,
+			WaitForTime: func(context.Context) (time.Time, error) { return time.Now().Add(offset), nil },
+		}}
+		defer jobs.Start(jobs.Config{
+			NodeID: f.Config.Nodes[nodeIndex].ID(), Source: gateway.Control, Bucket: bucket, Providers: []jobs.Provider{service.ListJobs},
+			Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		}).Close()
+	}
+	time.Sleep(8 * time.Second)
+}
+
 func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		require(f.client.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: new(target)}))(f)
@@ -151,24 +172,7 @@ func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 		f.putObject(target, foreignKey, "")
 		require(f.client.DeleteBucketInventoryConfiguration(f.ctx, &s3.DeleteBucketInventoryConfigurationInput{Bucket: new(source), Id: new("csv")}))(f)
 		bucket := systembuckettest.NewMemory()
-		runJobsAhead := func(offset time.Duration, isStep bool) {
-			for _, nodeIndex := range gatewayIndexes[1:] {
-				gateway := f.Node(nodeIndex)
-				var mapSource cluster.Source = gateway.Control
-				if !isStep {
-					mapSource = laterSource{gateway.Control, offset}
-				}
-				service := &inventory.Service{Config: inventory.Config{
-					Source: mapSource, Buckets: gateway.Control, Store: gateway.Store, Index: gateway.Index, Feeds: gateway.Feeds,
-					WaitForTime: func(context.Context) (time.Time, error) { return time.Now().Add(offset), nil },
-				}}
-				defer jobs.Start(jobs.Config{
-					NodeID: f.Config.Nodes[nodeIndex].ID(), Source: gateway.Control, Bucket: bucket, Providers: []jobs.Provider{service.ListJobs},
-					Now: time.Now, Logger: slog.New(slog.DiscardHandler),
-				}).Close()
-			}
-			time.Sleep(8 * time.Second)
-		}
+		runJobsAhead := func(offset time.Duration, isStep bool) { f.runInventoryJobsAhead(bucket, offset, isStep) }
 		for _, step := range []struct {
 			offset        time.Duration
 			manifestCount int
@@ -187,6 +191,33 @@ func TestInventoryHasEachVersionOnceAndExpires(t *testing.T) {
 		if keys := f.listTargetKeys("reports/"+source+"/csv/", ""); !slices.Equal(keys, []string{foreignKey}) {
 			f.t.Errorf("after the retention, the keys are %q, expected only %q", keys, foreignKey)
 		}
+	})
+}
+
+func TestInventoryFilesThatARuleExpiresOutlastTheRetention(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const prefix = "reports/" + source + "/csv/"
+		f.Kill(0, 1)
+		f.putObject(source, "p/photo", "abc")
+		require(0, f.putInventory(buildInventory("csv", "CSV")))(f)
+		f.readInventory("csv")
+		require(f.client.DeleteBucketInventoryConfiguration(f.ctx, &s3.DeleteBucketInventoryConfigurationInput{Bucket: new(source), Id: new("csv")}))(f)
+		taggedKey, deletedKey := f.listTargetKeys(prefix, "manifest.json")[0], f.listTargetKeys(prefix, ".csv.gz")[0]
+		tag := types.Tag{Key: new("keep"), Value: new("yes")}
+		require(f.client.PutObjectTagging(f.ctx, &s3.PutObjectTaggingInput{Bucket: new(target), Key: &taggedKey, Tagging: &types.Tagging{TagSet: []types.Tag{tag}}}))(f)
+		f.deleteObject(target, deletedKey, nil)
+		require(f.client.PutBucketLifecycleConfiguration(f.ctx, &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: new(target), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{
+				{Status: "Enabled", Filter: &types.LifecycleRuleFilter{Tag: &tag}, Expiration: &types.LifecycleExpiration{Days: new(int32(365))}},
+				{Status: "Enabled", Filter: &types.LifecycleRuleFilter{}, NoncurrentVersionExpiration: &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(365))}},
+			}},
+		}))(f)
+		f.runInventoryJobsAhead(systembuckettest.NewMemory(), inventory.Retention+time.Hour, false)
+		if actual, expected := f.listTargetKeys(prefix, ""), []string{taggedKey, deletedKey}; !slices.Equal(actual, expected) {
+			f.t.Errorf("the versions have the keys %q, expected %q", actual, expected)
+		}
+		_, err := f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: &deletedKey})
+		f.expectError(err, "NotFound")
 	})
 }
 
