@@ -133,15 +133,16 @@ func checkActiveKey(command *cobra.Command, flags *adminFlags, file *encryption.
 		return 0, nil, err
 	}
 	status, err := adminapi.GetStatus.Call(command.Context(), client, adminapi.Empty{})
+	activeText := cmp.Or(status.Recovery.NextMasterKeyID, status.Recovery.MasterKeyID)
 	switch {
 	case err != nil:
 		return 0, nil, err
 	case !status.Control.Reachable:
 		return 0, nil, errors.New("control has no leader, so the active master key is unknown")
-	case status.Recovery.MasterKeyID == "":
+	case activeText == "":
 		return 0, status.Recovery.LostMasterKeys, nil
 	}
-	if activeID, err = parseKeyID(status.Recovery.MasterKeyID); err != nil {
+	if activeID, err = parseKeyID(activeText); err != nil {
 		return 0, nil, err
 	}
 	if err := file.CheckKey(activeID); err != nil {

@@ -6,14 +6,15 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/release"
 )
 
 var (
 	keyFileWrong = defineKind("KEY_FILE_WRONG", warning, "nodes have a master-key.json that cannot decrypt the objects, the access keys or the recovery points",
 		"Copy the cluster's master-key.json to these nodes.")
-	masterKeyPending = defineKind("MASTER_KEY_PENDING", warning, "a new master key is not active, because nodes have not reported it",
-		"Copy the newest master-key.json to these nodes. Start or remove those that are down.")
+	masterKeyPending = defineKind("MASTER_KEY_PENDING", warning, "a new master key is not active, because nodes have not reported it or the data drives lack its cluster key",
+		"Copy the newest master-key.json to these nodes. Start or remove the nodes that are down, and the drives that do not answer.")
 	masterKeyLost = defineKind("MASTER_KEY_LOST", critical, "a recovery has given up a master key, so the objects that it encrypted are unreadable",
 		"If a copy of that master-key.json is found before another key is active, copy it to every gateway and control node. Otherwise upload the objects again.")
 	encryptionInactive = defineKind("ENCRYPTION_INACTIVE", warning, "the cluster has no key with which to encrypt new objects",
@@ -23,6 +24,8 @@ var (
 func (s *Snapshot) addKeyFindings(findings *findingList) {
 	findings.addIf(s.Supports(release.Encryption) && !s.IsEncrypted(), encryptionInactive, "objects and secret keys are stored in clear text")
 	findings.addIf(s.IsEncrypted() && s.MasterKey == nil, encryptionInactive, "the master key is lost, so uploads are refused")
+	encryptingID, nextID := s.formatMasterKeyIDs()
+	findings.addIf(encryptingID != "" && nextID != "", masterKeyPending, "new objects are still encrypted under key %s", encryptingID)
 	holders := s.ListKeyHolders()
 	var pendingIDs []uint64
 	for _, node := range holders {
@@ -84,10 +87,17 @@ func findMissingKey(requiredIDs, heldIDs []uint64) (id encryption.KeyID, isMissi
 	return 0, false
 }
 
-// formatMasterKeyID returns "" if no master key is active.
-func (s *Snapshot) formatMasterKeyID() string {
+// formatMasterKeyIDs returns the fields MasterKeyID and NextMasterKeyID of adminapi.RecoveryStatus.
+func (s *Snapshot) formatMasterKeyIDs() (encryptingID, nextID string) {
 	if s.MasterKey == nil {
-		return ""
+		return "", ""
 	}
-	return encryption.KeyID(s.MasterKey.Id).String()
+	writeKey := keyring.FindWriteKey(s.Map)
+	if writeKey != nil {
+		encryptingID = encryption.KeyID(writeKey.MasterKeyId).String()
+	}
+	if writeKey.GetMasterKeyId() != s.MasterKey.Id {
+		nextID = encryption.KeyID(s.MasterKey.Id).String()
+	}
+	return encryptingID, nextID
 }

@@ -30,7 +30,8 @@ func (s *Survey) findLeaderlessRecoveryLag() (lag time.Duration) {
 }
 
 func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
-	status := adminapi.RecoveryStatus{Enabled: true, MasterKeyID: s.formatMasterKeyID(), LostMasterKeys: s.ListLostMasterKeys()}
+	status := adminapi.RecoveryStatus{Enabled: true, LostMasterKeys: s.ListLostMasterKeys()}
+	status.MasterKeyID, status.NextMasterKeyID = s.formatMasterKeyIDs()
 	status.PointAgeSeconds = max(s.IndexSurvey.findLeaderlessRecoveryLag(), s.ControlSurvey.findLeaderlessRecoveryLag()).Seconds()
 	for _, node := range s.Nodes {
 		status.PointAgeSeconds = max(status.PointAgeSeconds, s.getRecoveryLag(node).Seconds())

@@ -41,8 +41,10 @@ type RecoveryStatus struct {
 	Enabled bool `json:"enabled"`
 	// PointAgeSeconds is the age of the oldest change that the last verified recovery point lacks.
 	PointAgeSeconds float64 `json:"point_age_seconds"`
-	// MasterKeyID is that of the active master key, or empty.
+	// MasterKeyID is that of the master key under which new objects are encrypted, or empty.
 	MasterKeyID string `json:"master_key_id"`
+	// NextMasterKeyID is that of a key which all nodes hold, and which encrypts no object until the data drives have its cluster key.
+	NextMasterKeyID string `json:"next_master_key_id,omitempty"`
 	// LostMasterKeys are those that a recovery has given up.
 	LostMasterKeys []LostMasterKey `json:"lost_master_keys,omitempty"`
 }

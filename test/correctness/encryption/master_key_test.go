@@ -265,3 +265,19 @@ func TestClusterWhoseAccessKeysExceedOneCommandStartsToEncrypt(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusShowsANewMasterKeyOnlyOnceItEncrypts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.PutObjects(0, "before", 1)
+		previousID := f.GetMasterKey().ID().String()
+		f.FailRecoveryExtentWrites()
+		nextID := f.RotateMasterKey().ID().String()
+		time.Sleep(keyReportDelay)
+		recovery := f.GetClusterStatus().Recovery
+		if recovery.MasterKeyID != previousID || recovery.NextMasterKeyID != nextID || !slices.Contains(f.ListFindingIDs(), "MASTER_KEY_PENDING") {
+			t.Errorf("the status has %+v and the findings %v, expected key %s and MASTER_KEY_PENDING", recovery, f.ListFindingIDs(), previousID)
+		}
+	})
+}
