@@ -63,7 +63,7 @@ type ExtentFilter int
 // Every filter but AllExtents costs control time in proportion to the result.
 const (
 	AllExtents ExtentFilter = iota
-	// AbandonedExtents are open, and their writer is dead, their group generation is old, or they are damaged.
+	// AbandonedExtents are open, and their writer is dead, their group generation is old, or they satisfy NeedsSealForRepair.
 	AbandonedExtents
 	// DegradedExtents satisfy IsRebuiltByRepair and have missing slots.
 	DegradedExtents

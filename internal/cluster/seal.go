@@ -56,6 +56,11 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	return true
 }
 
+// NeedsSealForRepair reports whether an open extent has damage that repair cannot reach. A provisional seal suffices for repair.
+func NeedsSealForRepair(row *clusterpb.Extent) bool {
+	return !row.HasProvisionalSeal && !row.MissingSlots().IsEmpty()
+}
+
 // HasProvisionalSeals reports whether the seal of an extent of a group waits for drives. summary may be nil.
 func HasProvisionalSeals(summary *clusterpb.GroupSummary) bool {
 	return slices.ContainsFunc(summary.GetClasses(), (*clusterpb.ExtentClass).GetHasProvisionalSeal)

@@ -212,13 +212,13 @@ func (l Lister) listUnassessedExtents(groupID uint32, afterID uint64) (extentIDs
 }
 
 // isAbandoned requires an open extent. The epoch test finds the allocations whose response a live
-// writer never received. Repair of a damaged extent needs a seal, and its writer may never learn of the damage.
+// writer never received. The writer of a damaged extent may never learn of the damage.
 func (l Lister) isAbandoned(row *clusterpb.Extent) bool {
 	if row.IsSpare { // No commit refers to it, so it may outlast its epoch.
 		return l.Map.IsSpareObsolete(row, l.NowMs, 2*l.Map.ComputeMaxSpareAge()) || l.IsWriterDead(row.WriterId)
 	}
 	return row.GroupGeneration < l.Map.Groups[cluster.ExtentGroupID(row.Id)].GetGeneration() ||
-		row.Epoch <= l.Map.Header.CollectableEpoch || l.IsWriterDead(row.WriterId) || !row.UntrustedSlots().IsEmpty()
+		row.Epoch <= l.Map.Header.CollectableEpoch || l.IsWriterDead(row.WriterId) || cluster.NeedsSealForRepair(row)
 }
 
 // VisitOpenExtents visits those of all groups with one scan.

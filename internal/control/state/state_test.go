@@ -374,7 +374,7 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 	_, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite()
 	switch filter {
 	case cluster.AbandonedExtents:
-		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || !row.UntrustedSlots().IsEmpty() ||
+		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || !row.HasProvisionalSeal && !row.MissingSlots().IsEmpty() ||
 			row.GroupGeneration < m.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
 		return (isSealed || row.State == clusterpb.Extent_QUARANTINED) && !row.MissingSlots().IsEmpty()

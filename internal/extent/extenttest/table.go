@@ -182,7 +182,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	clusterMap, isSealed := t.source.Map(), row.State == clusterpb.Extent_SEALED
 	switch filter {
 	case cluster.AbandonedExtents:
-		return row.State == clusterpb.Extent_OPEN && (t.deadWriters[row.WriterId] || !row.UntrustedSlots().IsEmpty() ||
+		return row.State == clusterpb.Extent_OPEN && (t.deadWriters[row.WriterId] || cluster.NeedsSealForRepair(row) ||
 			row.GroupGeneration < clusterMap.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
 		return cluster.IsRebuiltByRepair(row) && !row.MissingSlots().IsEmpty()
