@@ -36,6 +36,7 @@ At 1.2 s a gateway starts to poll one gateway or control node in each site, so a
 - Storage and index nodes are polled last. They supply no rights, but one that has a change from control prevents the renewal.
 
 The first version counted no answer of a node without a map. An existing test, whose index nodes restart without control, then got `SlowDown`.
+It also ended the stream of a listener whose gateway was isolated. The stream now waits, and sends no event meanwhile (`TestListenerOutlastsTheIsolationOfItsGateway`).
 
 The rights from peers are a second map with its own version. The node serves that map, and applies it on top of each older update from control, which could undo a revocation before.
 

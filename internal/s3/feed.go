@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -197,16 +198,13 @@ func (r *request) streamEvents(formatter *notification.Formatter, cursor feed.Cu
 		}
 		batch, err := notification.ReadBatch(r.ctx, r.feeds, formatter.Bucket.Id, cursor, maxFeedEvents, feedPollInterval, func() *notification.Formatter { return formatter })
 		message = batch.Message
-		switch {
+		switch err = cmp.Or(r.confirmAccess(), err); {
 		case err == nil:
 			cursor = batch.Next
 		case translateError(err).status < http.StatusInternalServerError || !timing.Sleep(r.ctx, feedPollInterval):
 			return err
 		default: // A new connection would miss the events of the outage.
 			message = notification.Message{}
-		}
-		if err := r.confirmAccess(); err != nil {
-			return err
 		}
 		if r.claims != nil && r.now().UnixMilli() >= r.claims.ExpiresMs {
 			break
