@@ -123,33 +123,14 @@ func (c *CrossChecker) repeatUntilConfirmed(groupID uint64, compare func(exclude
 
 // compareAtIndexOfPeer evaluates the unconfirmed queries at the index at which a peer has, and returns the node of that peer.
 func (r *checkedRead) compareAtIndexOfPeer(ctx context.Context, excludedIDs []uint32) (uint32, error) {
-	recorder, err := r.host.recordViews(r.groupID)
-	if err != nil {
-		return 0, err
-	}
-	defer recorder.stop()
 	var response *pb.CrossCheckResponse
 	var nodeID uint32
-	for isCompared := false; !isCompared; {
-		view, err := recorder.takeView(ctx)
-		if err != nil {
-			return 0, err
-		}
-		applied, err := view.LoadAppliedPosition()
-		if err == nil && response == nil {
-			if response, nodeID, err = r.askPeers(ctx, view.Descriptor(), r.buildRequest(applied), excludedIDs); err == nil {
-				err = r.host.waitUntilApplied(ctx, r.groupID, response.Applied)
-			}
-		}
-		if isCompared = err == nil && applied.Index >= response.Applied.GetIndex(); isCompared {
-			err = r.compareInView(view, applied, response)
-		}
-		view.Close()
-		if err != nil {
-			return 0, err
-		}
+	askPeer := func(descriptor *Descriptor, applied *pb.LogPosition) (_ *pb.LogPosition, err error) {
+		response, nodeID, err = r.askPeers(ctx, descriptor, r.buildRequest(applied), excludedIDs)
+		return response.GetApplied(), err
 	}
-	return nodeID, nil
+	err := r.host.visitViewAtPeerIndex(ctx, r.groupID, askPeer, func(view *View, applied *pb.LogPosition) error { return r.compareInView(view, applied, response) })
+	return nodeID, err
 }
 
 func (r *checkedRead) compareInView(view *View, applied *pb.LogPosition, response *pb.CrossCheckResponse) error {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,9 +47,9 @@ type TwoSiteQuery[Query, Result rpc.Message] struct {
 // it at the same or a later applied index, and returns what both results show. Every quorum spans two
 // sites, so such a replica exists whenever the group has a leader.
 //
-// A command between the two indexes can make correct results conflict. The leader therefore reads
-// again, at an index that is not below the second replica's. If its own result has changed, it repeats
-// the exchange. Otherwise one of the two replicas has wrong rows, and the group is disputed: its reads
+// A command between the two indexes can make correct results conflict. The leader therefore repeats the
+// exchange, keeps a view after each entry, and reads in the one that has the second replica's index. If
+// the results conflict at one index, one of the two replicas has wrong rows, and the group is disputed: its reads
 // fail until a consistency check has compared all replicas and marked the minority for replacement.
 type TwoSiteReader[Query, Result rpc.Message] struct {
 	host           *Host
@@ -80,8 +81,7 @@ func (t *TwoSiteReader[Query, Result]) Close() {
 // Read must be called on the leader. It fails with the errors of Host.Read, with ErrReplicasDisagree,
 // or because no replica in another site answered.
 func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64, query Query) (Result, error) {
-	var none, previous Result
-	var secondNodeID uint32
+	var none Result
 	for attempt := range maxTwoSiteReadAttempts {
 		if _, isDisputed := t.disputedGroups.Load(groupID); isDisputed {
 			return none, fmt.Errorf("group %d: %w", groupID, ErrReplicasDisagree)
@@ -90,43 +90,84 @@ func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64,
 		if err != nil {
 			return none, err
 		}
-		descriptor := view.Descriptor()
-		applied, indexErr := view.LoadAppliedPosition()
-		first, err := t.definition.Evaluate(view, query)
-		view.Close()
-		if err := errors.Join(indexErr, err); err != nil {
-			return none, err
-		}
+		compare := t.compareAtOwnIndex
 		if attempt > 0 {
-			if _, isUnchanged := t.definition.Reconcile(previous, first); isUnchanged {
-				t.reportDisagreement(groupID, secondNodeID)
-				return none, fmt.Errorf("group %d, node %d: %w", groupID, secondNodeID, ErrReplicasDisagree)
-			}
+			compare = t.compareAtIndexOfPeer
 		}
-		second, nodeID, err := t.readInOtherSite(ctx, descriptor, applied.Index, query)
-		if err != nil {
-			return none, err
+		if agreed, err := compare(ctx, view, query); !errors.Is(err, errStateChanged) {
+			return agreed, err
 		}
-		if agreed, ok := t.definition.Reconcile(first, second); ok {
-			return agreed, nil
-		}
-		previous = first
-		secondNodeID = nodeID
 	}
 	return none, fmt.Errorf("%w: the result in group %d changed during each of %d reads", ErrOverloaded, groupID, maxTwoSiteReadAttempts)
 }
 
-// readInOtherSite returns the result of the first replica outside this store's site that answers, and its node.
-func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, descriptor *Descriptor, minAppliedIndex uint64, query Query) (Result, uint32, error) {
+// compareAtOwnIndex closes view. It returns errStateChanged for a conflict, because the second replica may be ahead.
+func (t *TwoSiteReader[Query, Result]) compareAtOwnIndex(ctx context.Context, view *View, query Query) (agreed Result, err error) {
+	descriptor := view.Descriptor()
+	applied, indexErr := view.LoadAppliedPosition()
+	first, err := t.definition.Evaluate(view, query)
+	view.Close()
+	if err := errors.Join(indexErr, err); err != nil {
+		return agreed, err
+	}
+	second, err := t.readInOtherSite(ctx, descriptor, applied.Index, query)
+	if err != nil {
+		return agreed, err
+	}
+	if reconciled, ok := t.definition.Reconcile(first, second.result); ok {
+		return reconciled, nil
+	}
+	return agreed, errStateChanged
+}
+
+// compareAtIndexOfPeer closes current. It evaluates query at the later index at which the second replica has, and
+// returns errStateChanged if it has no view of that index.
+func (t *TwoSiteReader[Query, Result]) compareAtIndexOfPeer(ctx context.Context, current *View, query Query) (agreed Result, err error) {
+	groupID := current.Descriptor().GroupId
+	current.Close()
+	var second secondRead[Result]
+	askPeer := func(descriptor *Descriptor, applied *pb.LogPosition) (_ *pb.LogPosition, err error) {
+		second, err = t.readInOtherSite(ctx, descriptor, applied.Index, query)
+		return cmp.Or(second.applied, applied), err
+	}
+	err = t.host.visitViewAtPeerIndex(ctx, groupID, askPeer, func(view *View, applied *pb.LogPosition) error {
+		first, err := t.definition.Evaluate(view, query)
+		if err != nil {
+			return err
+		}
+		if reconciled, ok := t.definition.Reconcile(first, second.result); ok {
+			agreed = reconciled
+			return nil
+		}
+		if applied.Index != second.applied.GetIndex() {
+			return errStateChanged
+		}
+		t.reportDisagreement(groupID, second.nodeID)
+		return fmt.Errorf("group %d, node %d: %w", groupID, second.nodeID, ErrReplicasDisagree)
+	})
+	if errors.Is(err, errRecordingEnded) {
+		err = errStateChanged
+	}
+	return agreed, err
+}
+
+// secondRead is the answer of the second replica. applied is nil if its release does not report it.
+type secondRead[Result any] struct {
+	result  Result
+	applied *pb.LogPosition
+	nodeID  uint32
+}
+
+// readInOtherSite returns the result of the first replica outside this store's site that answers.
+func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, descriptor *Descriptor, minAppliedIndex uint64, query Query) (second secondRead[Result], err error) {
 	transport := t.host.config.Transport
-	result := t.definition.NewResult()
 	encoded, err := encodeQueryMessage(query)
 	if err != nil {
-		return result, 0, err
+		return second, err
 	}
 	ownIndex := slices.IndexFunc(descriptor.Replicas, func(member *pb.Replica) bool { return member.NodeId == transport.NodeID() })
 	if ownIndex < 0 {
-		return result, 0, &NotLeaderError{GroupID: descriptor.GroupId}
+		return second, &NotLeaderError{GroupID: descriptor.GroupId}
 	}
 	failures := []error{fmt.Errorf("no replica of group %d in another site answered at index %d", descriptor.GroupId, minAppliedIndex)}
 	for _, member := range t.host.peerTable.shuffleMembers(descriptor) {
@@ -138,11 +179,12 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 		response, err := t.definition.Method.Call(callContext, transport, member.NodeId, rpc.LaneMetadata, request)
 		cancel()
 		if err == nil {
-			return result, member.NodeId, result.UnmarshalVT(response.Result)
+			second = secondRead[Result]{t.definition.NewResult(), response.Applied, member.NodeId}
+			return second, second.result.UnmarshalVT(response.Result)
 		}
 		failures = append(failures, err)
 	}
-	return result, 0, errors.Join(failures...)
+	return second, errors.Join(failures...)
 }
 
 // shuffleMembers returns the replicas of descriptor in random order, except that those of silent stores are last.
@@ -172,12 +214,13 @@ func (t *TwoSiteReader[Query, Result]) handleSecondRead(ctx context.Context, req
 		return nil, err
 	}
 	defer view.Close()
+	applied, indexErr := view.LoadAppliedPosition()
 	result, err := t.definition.Evaluate(view, query)
-	if err != nil {
+	if err := errors.Join(indexErr, err); err != nil {
 		return nil, err
 	}
 	encoded, err := encodeQueryMessage(result)
-	return &pb.SecondReadResponse{Result: encoded}, err
+	return &pb.SecondReadResponse{Result: encoded, Applied: applied}, err
 }
 
 // readAtIndex returns a view of the local replica, leader or not, that includes minAppliedIndex.

@@ -188,3 +188,33 @@ func TestSplitCausesNoDisagreement(t *testing.T) {
 		}
 	})
 }
+
+// The row changes before the second replica reads it, and changes back before the leader reads it again.
+func TestValueThatChangesBackCausesNoDisagreement(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.put("key", "first")
+		readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Descriptor]{}
+		var evaluationCount atomic.Int32
+		for _, nodeID := range c.ListNodeIDs() {
+			readers[nodeID] = replication.NewTwoSiteReader(c.Host(nodeID), replication.TwoSiteQuery[*rpc.Empty, *pb.Descriptor]{
+				Method:    secondReadMethod,
+				NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
+				NewResult: func() *pb.Descriptor { return &pb.Descriptor{} },
+				Evaluate: func(view *replication.View, _ *rpc.Empty) (*pb.Descriptor, error) {
+					if count := evaluationCount.Add(1); count <= 2 {
+						c.put("key", []string{"second", "first"}[count-1])
+						time.Sleep(time.Second) // All followers apply it.
+					}
+					value, _, err := view.Get(makeRowKey("key"))
+					return &pb.Descriptor{StartKey: slices.Clone(value)}, err
+				},
+				Reconcile: func(first, second *pb.Descriptor) (*pb.Descriptor, bool) { return first, first.EqualVT(second) },
+			})
+			defer readers[nodeID].Close()
+		}
+		result, err := readers[1].Read(t.Context(), rootGroupID, &rpc.Empty{})
+		requireNoError(t, err)
+		requireEqual(t, "the value", string(result.StartKey), "first")
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // maxRecordedViews bounds the entries by which a recorder's consumer can be behind the replica.
@@ -34,6 +36,39 @@ func (h *Host) recordViews(groupID uint64) (*viewRecorder, error) {
 		}
 	})
 	return recorder, nil
+}
+
+// visitViewAtPeerIndex calls askPeer with the replica's present state. That returns the position at which a peer has
+// answered. It then calls visit with the first view that includes that position, and returns the error of either.
+func (h *Host) visitViewAtPeerIndex(
+	ctx context.Context, groupID uint64, askPeer func(*Descriptor, *pb.LogPosition) (*pb.LogPosition, error), visit func(*View, *pb.LogPosition) error,
+) error {
+	recorder, err := h.recordViews(groupID)
+	if err != nil {
+		return err
+	}
+	defer recorder.stop()
+	var peerApplied *pb.LogPosition
+	for isFirstView, isVisited := true, false; !isVisited; isFirstView = false {
+		view, err := recorder.takeView(ctx)
+		if err != nil {
+			return err
+		}
+		applied, err := view.LoadAppliedPosition()
+		if err == nil && isFirstView {
+			if peerApplied, err = askPeer(view.Descriptor(), applied); err == nil {
+				err = h.waitUntilApplied(ctx, groupID, peerApplied)
+			}
+		}
+		if isVisited = err == nil && applied.Index >= peerApplied.GetIndex(); isVisited {
+			err = visit(view, applied)
+		}
+		view.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // feedViewRecorders runs while no apply task of r does.

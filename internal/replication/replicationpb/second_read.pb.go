@@ -92,7 +92,8 @@ func (x *SecondReadRequest) GetQuery() []byte {
 
 type SecondReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // A message of the application.
+	Result        []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`   // A message of the application.
+	Applied       *LogPosition           `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"` // The last entry that the result includes. Absent before release 0.6.0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,18 +135,26 @@ func (x *SecondReadResponse) GetResult() []byte {
 	return nil
 }
 
+func (x *SecondReadResponse) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 var File_internal_replication_replicationpb_second_read_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_second_read_proto_rawDesc = "" +
 	"\n" +
-	"4internal/replication/replicationpb/second_read.proto\x12\x14tristore.replication\"\x8b\x01\n" +
+	"4internal/replication/replicationpb/second_read.proto\x12\x14tristore.replication\x1a,internal/replication/replicationpb/log.proto\"\x8b\x01\n" +
 	"\x11SecondReadRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12*\n" +
 	"\x11min_applied_index\x18\x03 \x01(\x04R\x0fminAppliedIndex\x12\x14\n" +
-	"\x05query\x18\x04 \x01(\fR\x05query\",\n" +
+	"\x05query\x18\x04 \x01(\fR\x05query\"i\n" +
 	"\x12SecondReadResponse\x12\x16\n" +
-	"\x06result\x18\x01 \x01(\fR\x06resultBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\x06result\x18\x01 \x01(\fR\x06result\x12;\n" +
+	"\aapplied\x18\x02 \x01(\v2!.tristore.replication.LogPositionR\aappliedBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_second_read_proto_rawDescOnce sync.Once
@@ -163,13 +172,15 @@ var file_internal_replication_replicationpb_second_read_proto_msgTypes = make([]
 var file_internal_replication_replicationpb_second_read_proto_goTypes = []any{
 	(*SecondReadRequest)(nil),  // 0: tristore.replication.SecondReadRequest
 	(*SecondReadResponse)(nil), // 1: tristore.replication.SecondReadResponse
+	(*LogPosition)(nil),        // 2: tristore.replication.LogPosition
 }
 var file_internal_replication_replicationpb_second_read_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tristore.replication.SecondReadResponse.applied:type_name -> tristore.replication.LogPosition
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_second_read_proto_init() }
@@ -177,6 +188,7 @@ func file_internal_replication_replicationpb_second_read_proto_init() {
 	if File_internal_replication_replicationpb_second_read_proto != nil {
 		return
 	}
+	file_internal_replication_replicationpb_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
