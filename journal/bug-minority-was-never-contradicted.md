@@ -24,6 +24,7 @@ so a stale, removed or re-added replica is not contradicted.
 The majority is still the contradicted side if a descriptor of the minority has a higher generation and has removed its replicas. The group then stops with all its rows, and step 4 of the runbook restored the served history on real processes.
 That was left as it is: a removed replica cannot tell whether the other side has a quorum, and stopping is the safe answer if it has. A group that only the lost history has split off is not compared;
 its parent is. Two histories that each keep a leader, on disjoint voters, do not poll.
+Since 0.6.0, [other nodes contradict the restored voters](asynchronous-witnesses.md) once they reach them (`TestRestoreFromBeforeAMoveCreatesNoLastingSecondHistory`).
 
 ## Test
 `TestMinorityWithOtherReplicaIDsIsContradicted`, `TestRemovalOfTheMajorityByALostHistoryIsAContradictionAndDeletesNoRows` and `TestStaleReplicaWithoutLeaderIsNotContradicted`.

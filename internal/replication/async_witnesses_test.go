@@ -18,16 +18,17 @@ import (
 // publicationDelay suffices for a store to send its counter to each of its nine asynchronous witnesses.
 const publicationDelay = 10 * time.Second
 
-// asyncWitnesses makes the nodes 10 to 18 the storage nodes of a cluster. It implements nodewitness.NodeDirectory.
+// asyncWitnesses makes the nodeCount nodes from 10 on the storage nodes of a cluster. It implements nodewitness.NodeDirectory.
 type asyncWitnesses struct {
-	mutex   sync.Mutex
-	records map[[2]uint64][]byte // By node ID and store ID.
-	isCopy  bool
-	tables  map[uint32]*nodewitness.CounterTable
+	nodeCount int
+	mutex     sync.Mutex
+	records   map[[2]uint64][]byte // By node ID and store ID.
+	isCopy    bool
+	tables    map[uint32]*nodewitness.CounterTable
 }
 
 func newAsyncWitnesses() *asyncWitnesses {
-	return &asyncWitnesses{records: map[[2]uint64][]byte{}, tables: map[uint32]*nodewitness.CounterTable{}}
+	return &asyncWitnesses{nodeCount: replicationtest.VoterCount, records: map[[2]uint64][]byte{}, tables: map[uint32]*nodewitness.CounterTable{}}
 }
 
 func (w *asyncWitnesses) configure(nodeID uint32, config *replication.Config) {
@@ -39,7 +40,7 @@ func (w *asyncWitnesses) configure(nodeID uint32, config *replication.Config) {
 func (w *asyncWitnesses) SupportsAsyncWitnesses() bool { return true }
 
 func (w *asyncWitnesses) ListNodes() (nodes []*clusterpb.Node) {
-	for _, member := range replicationtest.MakeMembers(replicationtest.VoterCount + 1) {
+	for _, member := range replicationtest.MakeMembers(replicationtest.VoterCount + 1)[:w.nodeCount] {
 		nodes = append(nodes, &clusterpb.Node{Id: member.NodeID, Site: uint32(member.Site), Machine: string(rune(member.NodeID)), Roles: &clusterpb.Roles{Storage: true}})
 	}
 	return nodes
@@ -126,6 +127,56 @@ func TestVotersThatLackCountersOfTheirOwnRunsAreContradicted(t *testing.T) {
 					}
 				}
 				requireEqual(t, "the number of contradicted stores", contradictedCount, test.expectedCount)
+			})
+		})
+	}
+}
+
+// Only the nodes 10 to 12 have no vote, so their registers are primary.
+func TestPermanentWitnessesNeedOneMachineWithoutAVotePerSite(t *testing.T) {
+	witnesses := newAsyncWitnesses()
+	witnesses.nodeCount = 3
+	configure := func(nodeID uint32, config *replication.Config) {
+		withPermanentWitnesses.configure(nodeID, config)
+		witnesses.configure(nodeID, config)
+	}
+	runCluster(t, clusterOptions{nodeCount: 12, configure: configure}, checkStaggeredCrashesOfVoters)
+}
+
+// The group has moved to the nodes 10 to 18, and its former voters are restored from before the move.
+func TestRestoreFromBeforeAMoveCreatesNoLastingSecondHistory(t *testing.T) {
+	for name, isCutOff := range map[string]bool{"reachable": false, "cut off and attested": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 18, configure: newAsyncWitnesses().configure}, func(t *testing.T, c *testCluster) {
+				formerIDs, presentIDs := c.ListNodeIDs()[:9:9], c.ListNodeIDs()[9:]
+				countLeaders := func() int { hosts, _ := c.findOwners("key"); return len(hosts) }
+				c.put("key", "old")
+				copies := c.copyDisks(formerIDs...)
+				time.Sleep(evidenceDelay)
+				c.setDesiredVoters(presentIDs...)
+				c.requireConvergence(rootGroupID)
+				c.put("key", "new")
+				for nodeID, disk := range copies {
+					c.ReplaceDisk(nodeID, disk)
+				}
+				if isCutOff {
+					c.Network.Partition(formerIDs, presentIDs)
+					c.mutex.Lock()
+					clear(c.leaderRuns)
+					c.mutex.Unlock()
+					c.Start(formerIDs...)
+					c.attestStores(formerIDs...)
+					c.WaitUntil("both histories have a leader", func() bool { return countLeaders() == 2 })
+					c.Network.Heal()
+					c.WaitUntil("the restored voters are contradicted", func() bool { return len(c.listContradictedNodes()) >= 5 })
+					time.Sleep(evidenceDelay)
+				}
+				c.Start(formerIDs...)
+				for range 100 {
+					time.Sleep(100 * time.Millisecond)
+					requireEqual(t, "the number of leaders", countLeaders(), 1)
+				}
+				c.requireValue("key", "new")
 			})
 		})
 	}

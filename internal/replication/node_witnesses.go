@@ -28,7 +28,13 @@ type nodeWitnesses struct {
 func (n *nodeWitnesses) startRun() {
 	h := n.host
 	config := nodewitness.Config{Transport: h.config.Transport, Store: n, ListNodes: h.config.ListWitnessNodes, Logger: h.config.Logger}
+	// A store knows the cluster version only by its asynchronous witnesses, which came with release.PrimaryRegisters.
+	config.UsesPrimaries = func() bool { return n.keepsWitnesses() && h.asyncWitnesses.IsEnabled() }
 	n.Client = nodewitness.NewClient(config, h.witness.evidence.state)
+}
+
+func (n *nodeWitnesses) keepsWitnesses() bool {
+	return n.host.config.KeepsWitnesses != nil && n.host.config.KeepsWitnesses()
 }
 
 // GetCounter implements nodewitness.Store.
@@ -112,9 +118,8 @@ func (n *nodeWitnesses) updateDemand() {
 		return
 	}
 	n.absentPeerCount = absentPeerCount
-	keepsWitnesses := h.config.KeepsWitnesses != nil && h.config.KeepsWitnesses()
 	switch replicas := h.replicaTable.ordered; {
-	case len(replicas) == 0 || !keepsWitnesses && !slices.ContainsFunc(replicas, (*replica).isInOutage):
+	case len(replicas) == 0 || !n.keepsWitnesses() && !slices.ContainsFunc(replicas, (*replica).isInOutage):
 		n.SetDemand(nodewitness.DeleteRegisters)
 	case slices.ContainsFunc(replicas, (*replica).hasWitnessedQuorum) && !slices.ContainsFunc(replicas, (*replica).isUnconfirmedVoter):
 		n.SetDemand(nodewitness.UseRegisters)

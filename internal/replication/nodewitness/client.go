@@ -45,7 +45,9 @@ type Config struct {
 	// ListNodes returns the nodes of the cluster, this one included, or none while they may not be used as witnesses.
 	// Only voters have the index or the control role.
 	ListNodes func() []*clusterpb.Node
-	Logger    *slog.Logger
+	// UsesPrimaries, if set, returns the argument usesPrimaries of PlanRegisters.
+	UsesPrimaries func() bool
+	Logger        *slog.Logger
 }
 
 // Client keeps the witnesses of one run of a store. Its methods are safe for concurrent use.
@@ -93,21 +95,12 @@ func newRegisterSet(description *pb.WitnessSet) *registerSet {
 	return set
 }
 
-func (s *registerSet) countRegisters(matches func(*register) bool) (registerCount int) {
-	for _, r := range s.registers {
-		if matches(r) {
-			registerCount++
-		}
-	}
-	return registerCount
-}
-
 func (s *registerSet) isRecorded(syncCount uint64) bool {
-	return s.countRegisters(func(r *register) bool { return r.isRecorded(syncCount) }) >= int(s.description.WriteQuorum)
+	return IsWriteQuorum(s.description, func(index int) bool { return s.registers[index].isRecorded(syncCount) })
 }
 
 func (s *registerSet) hasAgreed() bool {
-	return s.countRegisters((*register).hasAgreed) >= computeReadQuorum(s.description)
+	return isReadQuorum(s.description, func(index int) bool { return s.registers[index].hasAgreed() })
 }
 
 // NewClient continues from the store's durable state.
@@ -214,7 +207,7 @@ func (c *Client) startWrites(syncCount uint64, isHedged bool) (nodeIDs []uint32)
 		if set.isRecorded(syncCount) {
 			continue
 		}
-		needsRemote := isHedged || set.countRegisters(func(r *register) bool { return r.IsLocal }) < int(set.description.WriteQuorum)
+		needsRemote := isHedged || !IsWriteQuorum(set.description, func(index int) bool { return set.registers[index].IsLocal })
 		for _, r := range set.registers {
 			if !r.isRecorded(syncCount) && (r.IsLocal || needsRemote) {
 				timing.Notify(r.wakeup)

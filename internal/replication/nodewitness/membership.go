@@ -143,7 +143,8 @@ func (c *Client) listNodes() (nodes []*clusterpb.Node, self *clusterpb.Node) {
 // planFromProbes returns the best set of the nodes that answer, or nil.
 func (m *membership) planFromProbes(ctx context.Context) *pb.WitnessSet {
 	nodes, self := m.listNodes()
-	return PlanRegisters(nodes, self, func(candidates []*clusterpb.Node) []*clusterpb.Node { return m.probeCandidates(ctx, candidates) })
+	usesPrimaries := m.config.UsesPrimaries != nil && m.config.UsesPrimaries()
+	return PlanRegisters(nodes, self, usesPrimaries, func(candidates []*clusterpb.Node) []*clusterpb.Node { return m.probeCandidates(ctx, candidates) })
 }
 
 // probeCandidates returns those that answer, or none if ctx has ended.
@@ -172,7 +173,9 @@ func (m *membership) isInUse(planned *pb.WitnessSet) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.sets) == 1 && len(m.sets[0].registers) == len(planned.Registers) && !slices.ContainsFunc(m.sets[0].registers, func(r *register) bool {
-		return r.isDeleted || !slices.ContainsFunc(planned.Registers, func(other *pb.WitnessRegister) bool { return other.NodeId == r.NodeId })
+		return r.isDeleted || !slices.ContainsFunc(planned.Registers, func(other *pb.WitnessRegister) bool {
+			return other.NodeId == r.NodeId && other.IsPrimary == r.IsPrimary
+		})
 	})
 }
 

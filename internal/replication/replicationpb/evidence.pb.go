@@ -376,7 +376,10 @@ type WitnessRegister struct {
 	NodeId     uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	RegisterId uint64                 `protobuf:"fixed64,2,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
 	// The node is in the store's site.
-	IsLocal       bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	IsLocal bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	// A write quorum includes one of the primary registers, if the set has any, and all of them are a read quorum.
+	// It needs release.PrimaryRegisters.
+	IsPrimary     bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +431,13 @@ func (x *WitnessRegister) GetRegisterId() uint64 {
 func (x *WitnessRegister) GetIsLocal() bool {
 	if x != nil {
 		return x.IsLocal
+	}
+	return false
+}
+
+func (x *WitnessRegister) GetIsPrimary() bool {
+	if x != nil {
+		return x.IsPrimary
 	}
 	return false
 }
@@ -1047,12 +1057,14 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\n" +
 	"WitnessSet\x12C\n" +
 	"\tregisters\x18\x01 \x03(\v2%.tristore.replication.WitnessRegisterR\tregisters\x12!\n" +
-	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\"f\n" +
+	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\"\x85\x01\n" +
 	"\x0fWitnessRegister\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vregister_id\x18\x02 \x01(\x06R\n" +
 	"registerId\x12\x19\n" +
-	"\bis_local\x18\x03 \x01(\bR\aisLocal\"l\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\x12\x1d\n" +
+	"\n" +
+	"is_primary\x18\x04 \x01(\bR\tisPrimary\"l\n" +
 	"\n" +
 	"StopRecord\x12\x1d\n" +
 	"\n" +

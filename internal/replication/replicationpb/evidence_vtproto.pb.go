@@ -151,6 +151,7 @@ func (m *WitnessRegister) CloneVT() *WitnessRegister {
 	r.NodeId = m.NodeId
 	r.RegisterId = m.RegisterId
 	r.IsLocal = m.IsLocal
+	r.IsPrimary = m.IsPrimary
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -571,6 +572,9 @@ func (this *WitnessRegister) EqualVT(that *WitnessRegister) bool {
 		return false
 	}
 	if this.IsLocal != that.IsLocal {
+		return false
+	}
+	if this.IsPrimary != that.IsPrimary {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1215,6 +1219,16 @@ func (m *WitnessRegister) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPrimary {
+		i--
+		if m.IsPrimary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsLocal {
 		i--
@@ -1910,6 +1924,9 @@ func (m *WitnessRegister) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsLocal {
+		n += 2
+	}
+	if m.IsPrimary {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2973,6 +2990,26 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLocal = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrimary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrimary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -170,24 +170,20 @@ func TestGatewayThatReturnsAfterARestoreStopsTheGroups(t *testing.T) {
 	})
 }
 
-// The witnesses of one site have missed the acceptance, and hold the counters of another lost run.
+// The witnesses of one site have missed the acceptance, and are the only ones with the counters of the lost run.
 func TestAcceptedLossStopsNoLaterRestart(t *testing.T) {
 	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
 		keys := c.PutObjects(firstGatewayIndex, "kept", 1)
 		copies := c.CopyNodeDisks(c.metadata...)
 		absent := []int{c.storage[2], c.storage[5], c.storage[8], c.gateways[2]}
-		for _, stopsAbsent := range []bool{true, false} {
-			c.Crash(c.metadata...)
-			c.Start(c.metadata...)
-			c.waitUntilReadable(keys)
-			time.Sleep(publicationDelay + 5*time.Second)
-			if stopsAbsent {
-				c.Crash(absent...)
-			}
-		}
+		present := slices.DeleteFunc(c.ListNodes(), func(nodeIndex int) bool { return slices.Contains(absent, nodeIndex) })
 		c.Crash(c.metadata...)
-		c.restoreDisks(copies)
 		c.Start(c.metadata...)
+		time.Sleep(publicationDelay + 5*time.Second)
+		c.Crash(c.ListNodes()...)
+		c.EraseWitnessFiles(present...)
+		c.restoreDisks(copies)
+		c.Start(present...)
 		time.Sleep(5 * time.Second)
 		c.AcceptDataLoss(c.metadata...)
 		c.waitUntilReadable(keys)
