@@ -16,6 +16,7 @@ The completion waited for repair to bring its parts back to the durability rule.
 
 The completion reads the records that are below the rule, and writes them again like a PUT, in two sites if necessary. It moves the part's row to the copies with the repacker's compare-and-swap, 32 records at a time, and then starts over.
 A client that times out and repeats the request therefore continues where it was. A slow PUT copies such records too, instead of answering `SlowDown`. Its writer first leaves the extent that has them.
+If the bytes cannot be decoded any more, a completion gets `InvalidPart` and a PUT `SlowDown`, so that the client sends them again.
 
 ## Test
 

@@ -29,3 +29,7 @@ Comparing two peeks in the gateway would have needed no change in the store. But
 ## Not built
 
 - **A quorum read of control in the gateway's site,** which would give old parts two round trips from every site. Control serves no read from a follower yet.
+
+## Withdrawn
+
+The commit from a peek and the exemption of recent parts [acknowledged uploads below the durability rule](bug-uploads-acknowledged-below-the-rule.md). Every completion now takes two or three round trips.

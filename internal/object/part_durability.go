@@ -126,7 +126,12 @@ func (s *Store) relocateRecords(ctx context.Context, address Address, versionID 
 	upload := s.config.Writer.NewUpload()
 	defer upload.Release()
 	owner, newLocators := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: versionID}, slices.Clone(oldLocators)
-	if err := s.rewriteWeakRecords(ctx, upload, owner, newLocators, weak); err != nil {
+	switch err := s.rewriteWeakRecords(ctx, upload, owner, newLocators, weak); {
+	case errors.Is(err, format.ErrCorrupt):
+		return fmt.Errorf("%w: its bytes are lost: %s", ErrInvalidPart, err.Error())
+	case errors.Is(err, extent.ErrExtentDeleted):
+		return fmt.Errorf("%w: %s", index.ErrPartChanged, err.Error())
+	case err != nil:
 		return err
 	}
 	epoch, err := s.prepareCommit(ctx, upload, owner, newLocators)

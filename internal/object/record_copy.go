@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/durability"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -32,7 +33,7 @@ func (s *Store) prepareCommit(ctx context.Context, upload *writer.Upload, owner 
 			return 0, err
 		}
 		if err := s.rewriteWeakRecords(ctx, upload, owner, locators, weak); err != nil {
-			return 0, err
+			return 0, fmt.Errorf("%w: %s", extent.ErrUnavailable, err.Error()) // The client still has the bytes.
 		}
 		upload.ExcludeStripes(weak)
 	}

@@ -158,6 +158,20 @@ func TestCompletionOfAPartBeyondAFinalSealIsInvalid(t *testing.T) {
 	}, "collection_interval=1h")
 }
 
+func TestCompletionOfAnUndecodablePartIsInvalid(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		address := f.toAddress("video")
+		uploadID, err := f.store().CreateUpload(t.Context(), address, object.Upload{})
+		requireError(t, err, nil)
+		part, err := f.store().PutPart(t.Context(), address, uploadID, 1, newContent(generateBytes(1, 100_000)))
+		requireError(t, err, nil)
+		locator := f.getUploadedLocator()
+		f.damageAndReport(locator.ExtentId, locator.StripeBlock, slices.Collect(erasure.AllSlots(12).All())...)
+		_, err = f.store().CompleteUpload(t.Context(), address, uploadID, object.Completion{Size: -1, Parts: []object.Part{part}})
+		requireError(t, err, object.ErrInvalidPart)
+	}, "collection_interval=1h")
+}
+
 func TestSlowPutRewritesADamagedRecord(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		data := generateBytes(1, 2<<20)

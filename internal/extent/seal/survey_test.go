@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
@@ -99,6 +100,20 @@ func TestEmptySealMayBeLostOnlyBeyondASiteAndOneDrive(t *testing.T) {
 			if seal, _, err := survey.findSeal(1, reader); err != nil || seal.MayBeLost != expected {
 				t.Errorf("width %d, lost slots %v: findSeal returned %+v and error %v, expected MayBeLost %t", width, lost, seal, err, expected)
 			}
+		}
+	}
+}
+
+func TestSealMayBeLostIfTheNextHeaderIsCorruptInDurableSlots(t *testing.T) {
+	reader := sealReader{findFormerHolders: func(uint32) erasure.SlotSet { return erasure.SlotSet{} }}
+	all := erasure.AllSlots(12)
+	for corrupt, expected := range map[erasure.SlotSet]bool{all: true, all.Without(0): true, all.OutsideSite(2): false} {
+		survey := blockSurvey{states: make([]drive.BlockStates, 12), prefix: cluster.Seal{Geometry: uint32(erasure.DefaultGeometry(12)), BlockCount: 3}}
+		for slot := range corrupt.All() {
+			survey.states[slot] = drive.BlockStates{drive.BlockCorrupt}
+		}
+		if seal, _, err := survey.findSeal(1, reader); err != nil || seal.MayBeLost != expected {
+			t.Errorf("corrupt slots %v: findSeal returned %+v and error %v, expected MayBeLost %t", corrupt, seal, err, expected)
 		}
 	}
 }

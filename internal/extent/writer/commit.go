@@ -18,6 +18,8 @@ const (
 	maxEvidenceAge = 100 * time.Millisecond
 	// After a burst of readBurstCount reads of rows, the commits within maxEvidenceAge share one, which bounds the load of control.
 	readBurstCount = 10
+	// For silencePeriod after a failed read, commits do not wait for the next one.
+	silencePeriod = 2 * time.Second
 	// minVerifiedAge replaces maxEvidenceAge while control is silent, because each stripe then costs a read on every drive.
 	minVerifiedAge = 2 * time.Second
 )
@@ -103,7 +105,7 @@ func (u *Upload) selectCandidatesLocked(clusterMap *cluster.Map) (candidates []d
 		}
 		holders := stripe.synced.Intersect(retained)
 		candidate := durability.Candidate{Stripe: identity, Holders: &holders}
-		if w.isControlSilent && !isWeakened {
+		if now.Before(w.silenceEndTime) && !isWeakened {
 			if age < minVerifiedAge {
 				continue
 			}
@@ -147,7 +149,10 @@ func (w *Writer) ReadEvidence(ctx context.Context, extentIDs []uint64) *durabili
 	if ctx.Err() == nil && len(extentIDs) > 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.isControlSilent = evidence.Err != nil
+		w.silenceEndTime = time.Time{}
+		if evidence.Err != nil {
+			w.silenceEndTime = time.Now().Add(silencePeriod)
+		}
 	}
 	return evidence
 }

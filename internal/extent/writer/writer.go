@@ -63,8 +63,8 @@ type Writer struct {
 	extents      map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseHolders map[*Upload]struct{}     // The uploads that have an acknowledged stripe.
 	encoders     map[erasure.Geometry]*erasure.Encoder
-	// isControlSilent means that the last read of rows has failed.
-	isControlSilent bool
+	// silenceEndTime is zero unless the last read of extents' rows has failed.
+	silenceEndTime time.Time
 	// readBudgetTime is when a whole burst of such reads is available again.
 	readBudgetTime time.Time
 }
