@@ -229,6 +229,13 @@ func (t *Task) RemoveFailure(key string) {
 	t.modifyProgress(func(progress *jobspb.Progress) { delete(progress.Failures, key) })
 }
 
+// GetFailure returns the error of key, or "" unless the failure list has it.
+func (t *Task) GetFailure(key string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.record.Progress.Failures[key]
+}
+
 // ListFailures returns the error of each key in the failure list.
 func (t *Task) ListFailures() map[string]string {
 	t.mutex.Lock()

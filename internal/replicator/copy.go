@@ -1,23 +1,17 @@
 package replicator
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
-	"strings"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/object"
 )
-
-const defaultContentType = "binary/octet-stream"
 
 var (
 	errVanished      = errors.New("the version no longer exists")
@@ -30,8 +24,13 @@ func (r *replication) getIdentity(entry object.ListEntry) versionIdentity {
 	return versionIdentity{bucketID: r.bucket.Id, versionID: entry.VersionID, modifiedMs: entry.Modified.UnixMilli(), etag: entry.ETag}
 }
 
+// makeOrigin precedes the read of entry for its copy.
 func (r *replication) makeOrigin(entry object.ListEntry) origin {
-	return origin{versionIdentity: r.getIdentity(entry), incarnation: r.incarnation, number: entry.GetVersionNumber()}
+	source := origin{versionIdentity: r.getIdentity(entry), incarnation: r.incarnation, number: entry.GetVersionNumber()}
+	if source.number == 0 {
+		source.readMs = r.Source.Map().Header.ClockHistory.RevertSteps(r.Now(), 0).UnixMilli()
+	}
+	return source
 }
 
 // readSource returns errVanished if entry was deleted, or is a null version that was replaced.
@@ -40,7 +39,22 @@ func (r *replication) readSource(ctx context.Context, entry object.ListEntry) (*
 	if errors.Is(err, object.ErrNoSuchKey) || err == nil && (version.ETag != entry.ETag || !version.Modified.Equal(entry.Modified)) {
 		return nil, errVanished
 	}
+	if errors.Is(err, encryption.ErrAuthentication) {
+		return nil, translateReadError(err)
+	}
 	return version, err
+}
+
+func ignoreVanished(err error) error {
+	if errors.Is(err, errVanished) {
+		return nil
+	}
+	return err
+}
+
+// hasOtherHeaderDigest reports whether copied is of an earlier null version with the date and the ETag of version.
+func hasOtherHeaderDigest(version *object.Object, copied *remoteVersion) bool {
+	return copied.origin.isExplicit() && copied.origin.headerDigest != computeHeaderDigest(getSourceHeaders(version))
 }
 
 func encodeTags(tags []*clusterpb.Tag) url.Values {
@@ -51,35 +65,60 @@ func encodeTags(tags []*clusterpb.Tag) url.Values {
 	return encoded
 }
 
-// copyVersion uploads entry on the condition that current, which may be nil, is the target's current version. It returns
-// the copy and its tags, or nil if the version is gone or matches no rule.
-func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, source origin, current *remoteVersion) (*remoteVersion, url.Values, error) {
-	version, err := w.readSource(ctx, entry)
-	if err != nil {
-		return nil, nil, w.skipVanished(err)
+// selectsVersion is false for a version that matches no rule, and for one that a replication of the target has written.
+func (w *worker) selectsVersion(ctx context.Context, key string, version *object.Object) (bool, error) {
+	if w.findRule(key, version.Metadata.Tags) == nil {
+		return false, nil
 	}
-	rule := w.findRule(entry.Key, version.Metadata.Tags)
-	if rule == nil {
-		return nil, nil, nil
+	if isReservedName(key) {
+		isTwoWay, err := w.target.replicatesTo(ctx, w.bucket.Name)
+		return !isTwoWay && err == nil, err
 	}
-	if current != nil && isNullVersionID(current.versionID) && w.isCopy(current) && entry.VersionID != object.NullVersionID {
+	origins := getSourceHeaders(version).Get(originHeader)
+	if first, _ := parseOrigin(origins); first == nil || !first.isOfKey(key) || first.etag != version.ETag {
+		return true, nil
+	}
+	return w.traits.bucketID == 0 || !hasOriginIn(origins, w.traits.bucketID), nil
+}
+
+// copyRequest describes a new copy of entry.
+type copyRequest struct {
+	entry object.ListEntry
+	// name is the key or its alias, and current is its current version or delete marker at the target, or nil.
+	name    string
+	current *remoteVersion
+	source  origin
+	// mustPack is the argument of encodeHeaders.
+	mustPack bool
+}
+
+// copyVersion uploads version on the condition that the target's current version is unchanged. It returns the copy and
+// its tags, or nil if the version is gone or not selected.
+func (w *worker) copyVersion(ctx context.Context, version *object.Object, request copyRequest) (*remoteVersion, url.Values, error) {
+	entry, source, current := request.entry, request.source, request.current
+	if isSelected, err := w.selectsVersion(ctx, entry.Key, version); !isSelected {
+		return nil, nil, err
+	}
+	stored := getSourceHeaders(version)
+	switch {
+	case len(request.name) > maxNameLength:
+		return nil, nil, fmt.Errorf("%w, and its alias has %d bytes, expected at most %d", errUnusableName, len(request.name), maxNameLength)
+	case current != nil && isNullVersionID(current.versionID) && current.origin != nil && current.isDurable() && entry.VersionID != object.NullVersionID:
 		return nil, nil, errSingleVersion
-	}
-	header := http.Header{"Content-Type": {cmp.Or(version.Metadata.ContentType, defaultContentType)}}
-	for _, stored := range version.Metadata.Headers {
-		header.Set(stored.Name, stored.Value)
-	}
-	formerOrigins := header[originHeader]
-	if hasOriginIn(header.Get(originHeader), w.bucket.Id) {
+	case hasOriginIn(stored.Get(originHeader), w.bucket.Id):
 		return nil, nil, errCycle
+	case w.writesExplicitOrigins():
+		source.keyDigest, source.headerDigest = computeDigest(entry.Key), computeHeaderDigest(stored)
+	default:
+		source.keyDigest, source.headerDigest, source.readMs, source.revision = "", "", 0, 0
 	}
-	header.Set(originHeader, strings.Join(append([]string{source.String()}, formerOrigins...), ","))
-	if rule.StorageClass != "" {
-		header.Set("X-Amz-Storage-Class", rule.StorageClass)
+	header := encodeHeaders(stored, &source, request.mustPack)
+	if storageClass := w.findRule(entry.Key, version.Metadata.Tags).StorageClass; storageClass != "" {
+		header.Set("X-Amz-Storage-Class", storageClass)
 	}
-	u := &upload{key: entry.Key, etag: entry.ETag, header: header, tags: encodeTags(version.Metadata.Tags), ifAbsent: current == nil}
-	if current != nil {
-		u.ifMatch = current.etag // It is empty for a delete marker.
+	u := &upload{key: request.name, etag: entry.ETag, header: header, tags: encodeTags(version.Metadata.Tags), ifAbsent: current == nil || current.isDeleteMarker}
+	if !u.ifAbsent {
+		u.ifMatch = current.etag
 	}
 	u.sendContent = func(ctx context.Context, partNumber int, send sendFunc) error {
 		return w.sendSource(ctx, version, partNumber, send)
@@ -88,7 +127,7 @@ func (w *worker) copyVersion(ctx context.Context, entry object.ListEntry, source
 	if err != nil {
 		return nil, nil, w.skipVanished(err)
 	}
-	created.origin = &source
+	created.origin, created.isIntact = &source, true
 	w.task.AddCount("copied_versions", 1)
 	w.task.AddCount("copied_bytes", entry.Size)
 	return created, u.tags, nil
@@ -113,7 +152,7 @@ func (r *replication) sendSource(ctx context.Context, version *object.Object, pa
 		}
 		size = version.Parts[partNumber-1].Size
 		hash := md5.New()
-		if err := r.Store.WriteRange(ctx, hash, version, offset, size); err != nil {
+		if err := r.writeSource(ctx, hash, version, offset, size); err != nil {
 			return translateReadError(err)
 		}
 		digest = hash.Sum(nil)
@@ -121,7 +160,7 @@ func (r *replication) sendSource(ctx context.Context, version *object.Object, pa
 	reader, writer := io.Pipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := r.Store.WriteRange(ctx, writer, version, offset, size)
+		err := r.writeSource(ctx, writer, version, offset, size)
 		writer.CloseWithError(err)
 		readResult <- err
 	}()
@@ -140,54 +179,6 @@ func translateReadError(err error) error {
 	return fmt.Errorf("%w: %w", errUnreadable, err)
 }
 
-// synchronizeTags gives copied the tags of entry. It reads those again after each write, because another task may have
-// written newer ones meanwhile.
-func (w *worker) synchronizeTags(ctx context.Context, entry object.ListEntry, copied *remoteVersion, copiedTags url.Values) (err error) {
-	if copiedTags == nil {
-		if copiedTags, err = w.target.readTags(ctx, copied); err != nil {
-			return err
-		}
-	}
-	for {
-		version, err := w.readSource(ctx, entry)
-		if errors.Is(err, errVanished) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		tags := encodeTags(version.Metadata.Tags)
-		if tags.Encode() == copiedTags.Encode() {
-			return nil
-		}
-		if err := w.target.writeTags(ctx, copied, tags); err != nil {
-			return err
-		}
-		w.task.AddCount("retagged_versions", 1)
-		copiedTags = tags
-	}
-}
-
-// hasSameBytes also returns true for a version that is gone, and for a copy in an archive class.
-func (w *worker) hasSameBytes(ctx context.Context, entry object.ListEntry, copied *remoteVersion) (bool, error) {
-	sourceHash, targetHash := sha256.New(), sha256.New()
-	version, err := w.readSource(ctx, entry)
-	if err == nil {
-		if err = w.Store.WriteRange(ctx, sourceHash, version, 0, version.Size); err != nil {
-			err = translateReadError(err)
-		}
-	}
-	if err == nil {
-		err = w.target.readContent(ctx, copied, 0, func(body io.Reader, _ int64) error {
-			_, err := io.Copy(targetHash, body)
-			return err
-		})
-	}
-	if errors.Is(err, errVanished) || getRemoteError(err).code == "InvalidObjectState" {
-		return true, nil
-	}
-	if err == nil {
-		w.task.AddCount("compared_bytes", entry.Size)
-	}
-	return bytes.Equal(sourceHash.Sum(nil), targetHash.Sum(nil)), err
+func (r *replication) writeSource(ctx context.Context, output io.Writer, version *object.Object, offset, size int64) error {
+	return r.Store.WriteRange(ctx, output, version, offset, size)
 }

@@ -2,100 +2,223 @@ package replicator
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/jobs"
-	"github.com/tristore/tristore/internal/timing"
 )
 
-const deletionPollInterval = 5 * time.Second
+const (
+	deletionPollInterval = 500 * time.Millisecond
+	// maxWatermarkAge is the age up to which a watermark shows that the end of the feed is recent.
+	maxWatermarkAge = 30 * time.Second
+	// unlistedRetryInterval is that of a failed deletion for which the failure list has no room.
+	unlistedRetryInterval = 15 * time.Minute
+)
 
-// followDeletions applies the deletions of one partition of the feed after the delay. It starts at the oldest event, so a
-// new configuration keeps the deletions that were pending. Those of a gap or of an expired cursor are not applied.
+// deleter reads one partition of the feed to its end, and applies each deletion that has stood for the delay.
+//
+// If the queue is full, it reads on only to watch the keys that it has. It returns to the first omitted event once those are done.
+type deleter struct {
+	*scheduler
+	queue deletionQueue
+	// next follows the events that the queue has seen. Every change that was acknowledged before watermark precedes it.
+	next      feed.Cursor
+	watermark time.Time
+	isAtEnd   bool
+	// omitted, unless nil, precedes the first deletion for which the queue had no room.
+	omitted *feed.Cursor
+	// resumeTime is zero unless an earlier run of the task may have sent requests before it.
+	resumeTime time.Time
+}
+
+// followDeletions starts at the oldest event, so a new configuration keeps the deletions that were pending. Those of
+// a gap or of an expired cursor are not applied.
 func (r *replication) followDeletions(ctx context.Context, task *jobs.Task) error {
 	var cursor *feed.Cursor
 	if _, err := task.LoadState(&cursor); err != nil {
 		return err
 	}
-	w, err := r.newWorker(ctx, task)
+	s, err := r.startScheduler(ctx, task)
 	if err != nil {
 		return err
 	}
-	for startTime := r.Now(); ; {
-		if cursor == nil {
-			oldest, err := r.Feeds.GetOldestCursor(ctx, r.bucket.Id)
-			if err != nil {
-				return err
-			}
-			cursor = new(oldest.Partition(task.Index, int(r.bucket.Replication.TaskCount)))
-		}
-		page, err := r.readEvents(ctx, *cursor)
-		if isCursorLost(err) {
-			task.SetState(nil)
-		}
-		for events := page.Events; err == nil && len(events) > 0; {
-			events, err = w.applyDueDeletions(ctx, events, startTime)
-		}
-		if err == nil {
-			err = w.retryFailures(ctx)
-		}
+	defer s.close()
+	d := &deleter{scheduler: s}
+	if cursor != nil || task.Attempt > 1 {
+		d.resumeTime = r.Now()
+	}
+	if cursor == nil {
+		oldest, err := r.Feeds.GetOldestCursor(ctx, r.bucket.Id)
 		if err != nil {
 			return err
 		}
-		cursor = &page.Next
-		task.SetState(cursor)
+		cursor = new(oldest.Partition(task.Index, int(r.bucket.Replication.TaskCount)))
 	}
+	d.next = *cursor
+	for lastPoll := (time.Time{}); err == nil; {
+		if err = s.waitForCapacity(); err == nil {
+			err = s.retryOperation(d.readDeletions)
+		}
+		if err == nil && time.Since(lastPoll) >= deletionPollInterval {
+			lastPoll, err = time.Now(), s.retryOperation(d.applyDueDeletions)
+			d.storeCursor()
+			s.retryFailures(d.hasFailedDeletion)
+		}
+	}
+	if isCursorLost(err) {
+		task.SetState(nil)
+	}
+	return err
 }
 
-func (w *worker) isReplicatedDeletion(event feed.Event) bool {
-	isDeletion := event.Kind == feed.Deleted || event.Kind == feed.MarkerCreated
-	return isDeletion && event.IsCurrent && w.replicatesMarker(event.Key) ||
-		event.Kind == feed.Deleted && w.destination.ReplicatesVersionDeletions && w.selectsKey(event.Key)
+func (d *deleter) hasFailedDeletion(key string) bool {
+	found := d.queue.byKey[key]
+	return found != nil && slices.ContainsFunc(found.all, func(pending *deletion) bool { return !pending.retryTime.IsZero() })
 }
 
-// applyDueDeletions returns the events that are not due yet, after a pause if there are any. An event also waits for the
-// follower of its partition, whose copy of the deleted version could otherwise arrive after the deletion.
-func (w *worker) applyDueDeletions(ctx context.Context, events []feed.Event, startTime time.Time) (remaining []feed.Event, _ error) {
-	if err := w.refreshTarget(); err != nil {
-		return nil, err
+func (d *deleter) readDeletions() error {
+	w, err := d.getWorker(d.ctx)
+	if err != nil {
+		return err
 	}
-	var follower *followerState
-	var batch []*keyWork
-	workByKey := map[string]*keyWork{}
-	delay := cluster.Duration(w.destination.DeletionDelayMs)
-	dueBefore := w.Now().Add(-delay)
-	for _, event := range events {
-		if !w.isReplicatedDeletion(event) {
+	page, isAtEnd, err := d.readEvents(d.ctx, d.next)
+	if err != nil {
+		return err
+	}
+	if d.omitted == nil && d.queue.isFull() {
+		d.omitted = new(d.next)
+	}
+	for _, event := range page.Events {
+		d.queue.observe(&event)
+		if event.Kind != feed.Deleted && event.Kind != feed.MarkerCreated || d.omitted != nil || !d.selectsKey(event.Key) {
 			continue
 		}
-		if follower == nil && event.Time.Before(dueBefore) {
+		added := &deletion{
+			Event: event, cursor: d.next, deletesKey: event.IsCurrent && d.replicatesMarker(event.Key),
+			deletesVersion: w.destination.ReplicatesVersionDeletions && event.DeletesVersion(),
+		}
+		if added.deletesKey || added.deletesVersion || w.destination.ReplicatesVersionDeletions && event.Kind == feed.Deleted {
+			d.queue.add(added)
+		}
+	}
+	d.next, d.isAtEnd = page.Next, isAtEnd
+	if !page.Watermark.IsZero() {
+		d.watermark = page.Watermark
+	}
+	return nil
+}
+
+// findProofTime returns a time until which the queue has seen the changes of a deletion's key, or zero unless the deletion has
+// stood for the delay by then. A version needs the watermark. A delete marker destroys nothing, so the end of the feed suffices.
+func (d *deleter) findProofTime(w *worker, pending *deletion, now time.Time) time.Time {
+	switch {
+	case !w.hasStoodForDelay(pending.startTime, now):
+	case !pending.deletesVersion && d.isAtEnd && now.Sub(d.watermark) < maxWatermarkAge:
+		return now
+	case w.hasStoodForDelay(pending.startTime, d.watermark):
+		return d.watermark
+	}
+	return time.Time{}
+}
+
+// applyDueDeletions collects the results of the last ones, and starts the next. A deletion also waits for the follower
+// of its partition, whose copy of the deleted version could otherwise arrive after it.
+func (d *deleter) applyDueDeletions() error {
+	w, err := d.getWorker(d.ctx)
+	if err != nil {
+		return err
+	}
+	d.collectResults()
+	now := d.Now()
+	var follower *followerState
+	var works []*keyWork
+	var started []*deletion
+	workByKey, capacity := map[string]*keyWork{}, maxActiveKeys-d.countActiveKeys()
+	for _, pending := range d.queue.pending {
+		proofTime := d.findProofTime(w, pending, now)
+		work := workByKey[pending.Key]
+		if proofTime.IsZero() || pending.batch != nil || work == nil && (time.Now().Before(pending.retryTime) || len(works) >= capacity) {
+			continue
+		}
+		if follower == nil {
 			follower = &followerState{}
-			if _, err := w.task.ReadStoredState(ctx, w.jobID, w.task.Index, follower); err != nil {
-				return nil, err
+			if _, err := d.task.ReadStoredState(d.ctx, d.jobID, d.task.Index, follower); err != nil {
+				return err
 			}
 		}
-		if !event.Time.Before(dueBefore) || !event.Time.Before(follower.Watermark) {
-			remaining = append(remaining, event)
+		if !pending.Time.Before(follower.Watermark) {
 			continue
 		}
-		work := workByKey[event.Key]
+		due := d.describeDeletion(w, pending, proofTime)
+		if pending.isDone = !due.isProved && !due.removesMarkers && due.keyDeletedUntil.IsZero() && !due.mayBeSent && !due.markerMayBeSent; pending.isDone {
+			continue
+		}
 		if work == nil {
-			work = &keyWork{key: event.Key, comparesAll: true, deletionTimes: map[string]time.Time{}}
-			workByKey[event.Key], batch = work, append(batch, work)
+			work = &keyWork{key: pending.Key, comparesAll: true}
+			workByKey[pending.Key], works = work, append(works, work)
 		}
-		if event.Kind == feed.Deleted {
-			work.deletionTimes[event.VersionID] = event.Time
-			work.mayBeResumed = work.mayBeResumed || w.destination.ReplicatesVersionDeletions && event.Time.Add(delay).Before(startTime)
+		work.deletions, started = append(work.deletions, due), append(started, pending)
+	}
+	submitted := d.submit(works)
+	for _, pending := range started {
+		pending.batch = submitted
+	}
+	d.queue.removeDone()
+	return nil
+}
+
+func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.Time) dueDeletion {
+	isStanding := pending.undoTime.IsZero()
+	due := dueDeletion{removesMarkers: isStanding && (pending.deletesVersion || pending.Kind == feed.Deleted && w.destination.ReplicatesVersionDeletions)}
+	// A request was possible only if the deletion became due before the task started, and before it was cancelled.
+	mayBeSentUntil := func(end time.Time) bool {
+		return pending.retryTime.IsZero() && !d.resumeTime.IsZero() && w.hasStoodForDelay(pending.Time, d.resumeTime) && w.hasStoodForDelay(pending.Time, end)
+	}
+	if pending.deletesVersion {
+		due.versionID, due.isProved = pending.VersionID, isStanding
+		due.lastNullMs = min(pending.Time.Add(maxDateLead).UnixMilli(), pending.nextUploadMs-1)
+		due.mayBeSent = mayBeSentUntil(d.resumeTime) && (isStanding || mayBeSentUntil(pending.undoTime))
+	}
+	if pending.deletesKey && pending.supersessionTime.IsZero() {
+		due.keyDeletedUntil = proofTime
+	}
+	if pending.deletesKey {
+		due.markerMayBeSent = !pending.supersessionTime.IsZero() && mayBeSentUntil(pending.supersessionTime)
+	}
+	return due
+}
+
+// collectResults keeps a failed deletion for a later retry.
+func (d *deleter) collectResults() {
+	hasOnlyFailures := true
+	for _, pending := range d.queue.pending {
+		if pending.batch != nil && pending.batch.isDone() {
+			interval := failureRetryInterval
+			if d.task.GetFailure(pending.Key) == "" {
+				interval = unlistedRetryInterval
+			}
+			pending.isDone, pending.retryTime, pending.batch = !pending.batch.failedKeys[pending.Key], time.Now().Add(interval), nil
 		}
+		hasOnlyFailures = hasOnlyFailures && (pending.isDone || pending.batch == nil && !pending.retryTime.IsZero())
 	}
-	_, err := w.synchronizeKeys(ctx, batch)
-	if err == nil {
-		err = w.retryFailures(ctx) // The remaining events can wait for a day.
+	d.queue.removeDone()
+	if d.omitted != nil && hasOnlyFailures {
+		if len(d.queue.pending) > 0 {
+			d.task.AddCount("abandoned_deletions", int64(len(d.queue.pending)))
+		}
+		d.queue, d.next, d.omitted, d.watermark, d.isAtEnd = deletionQueue{}, *d.omitted, nil, time.Time{}, false
 	}
-	if err == nil && len(remaining) > 0 && !timing.Sleep(ctx, deletionPollInterval) {
-		err = ctx.Err()
+}
+
+func (d *deleter) storeCursor() {
+	switch {
+	case len(d.queue.pending) > 0:
+		d.task.SetState(d.queue.pending[0].cursor)
+	case d.omitted != nil:
+		d.task.SetState(d.omitted)
+	default:
+		d.task.SetState(d.next)
 	}
-	return remaining, err
 }

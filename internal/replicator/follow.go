@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,6 +11,7 @@ import (
 )
 
 const (
+	maxBatchSize     = 4000
 	feedWait         = 2 * time.Second
 	scanPollInterval = 2 * time.Second
 	// maxReadDuration bounds the time for which a batch collects events.
@@ -23,7 +25,7 @@ type followerState struct {
 	Watermark time.Time
 	// RequiredScanID, unless zero, holds the recovery point until this scan or a later one is complete.
 	RequiredScanID uint64
-	// HasUnlistedFailures means that the required scan is requested once the failure list is empty, because it would fail on the same keys before.
+	// HasUnlistedFailures means that the required scan is requested once the failure list has room, because it would fail on the same keys before.
 	HasUnlistedFailures bool
 }
 
@@ -31,111 +33,159 @@ func isCursorLost(err error) bool {
 	return errors.Is(err, feed.ErrCursorExpired) || errors.Is(err, feed.ErrReset) || errors.Is(err, feed.ErrNoFeed)
 }
 
-// readEvents returns the events that are available after cursor, up to about maxBatchSize.
-func (r *replication) readEvents(ctx context.Context, cursor feed.Cursor) (feed.Page, error) {
-	batch, err := r.Feeds.Read(ctx, r.bucket.Id, cursor, maxBatchSize, feedWait)
-	for startTime := time.Now(); err == nil && batch.Next != cursor && len(batch.Events) < maxBatchSize && time.Since(startTime) < maxReadDuration; {
-		cursor = batch.Next
+// readEvents returns the events that are available after cursor, up to about maxBatchSize. isAtEnd means that no other was.
+func (r *replication) readEvents(ctx context.Context, cursor feed.Cursor) (events feed.Page, isAtEnd bool, err error) {
+	events, err = r.Feeds.Read(ctx, r.bucket.Id, cursor, maxBatchSize, feedWait)
+	for startTime := time.Now(); err == nil && events.Next != cursor && len(events.Events) < maxBatchSize && time.Since(startTime) < maxReadDuration; {
+		cursor = events.Next
 		var page feed.Page
 		if page, err = r.Feeds.Read(ctx, r.bucket.Id, cursor, maxBatchSize, 0); err == nil {
-			batch.Events, batch.Next = append(batch.Events, page.Events...), page.Next
+			events.Events, events.Next = append(events.Events, page.Events...), page.Next
 			if !page.Watermark.IsZero() {
-				batch.Watermark = page.Watermark
+				events.Watermark = page.Watermark
 			}
 		}
 	}
-	return batch, err
+	return events, events.Next == cursor, err
 }
 
-// followFeed copies the keys of one partition of the feed.
-func (r *replication) followFeed(ctx context.Context, task *jobs.Task) error {
-	var state followerState
-	if _, err := task.LoadState(&state); err != nil {
+// follower copies the keys of one partition of the feed. It reads on while earlier keys are in progress.
+type follower struct {
+	*scheduler
+	state followerState
+	// next follows the pages, whose keys are in progress.
+	next  feed.Cursor
+	pages []followedPage
+	// resumeTime is zero unless an earlier run of the task may have sent requests before it.
+	resumeTime time.Time
+}
+
+// followedPage has the position after the events of a batch.
+type followedPage struct {
+	*batch
+	next      feed.Cursor
+	watermark time.Time
+}
+
+func (r *replication) followFeed(ctx context.Context, task *jobs.Task) (err error) {
+	f := &follower{}
+	if _, err := task.LoadState(&f.state); err != nil {
 		return err
 	}
-	w, err := r.newWorker(ctx, task)
-	if err != nil {
+	if f.scheduler, err = r.startScheduler(ctx, task); err != nil {
 		return err
+	}
+	defer f.close()
+	if f.state.Cursor != nil {
+		f.next, f.resumeTime = *f.state.Cursor, r.Now()
 	}
 	for lastScanPoll := (time.Time{}); ; {
-		if state.Cursor == nil {
-			err = w.startCursor(ctx, &state)
-		} else if err = w.followBatch(ctx, &state); isCursorLost(err) {
-			state.Cursor = nil
+		if f.state.Cursor == nil {
+			err = f.startCursor(ctx)
+		} else if err = f.retryOperation(f.followPage); isCursorLost(err) {
+			f.state.Cursor, f.pages = nil, nil
 			continue
 		}
-		if err == nil && state.RequiredScanID != 0 && time.Since(lastScanPoll) >= scanPollInterval {
+		if err == nil {
+			err = f.retryOperation(f.advanceCursor)
+		}
+		if err == nil && f.state.RequiredScanID != 0 && time.Since(lastScanPoll) >= scanPollInterval {
 			lastScanPoll = time.Now()
-			err = w.pollScan(ctx, &state)
+			err = f.retryOperation(func() error { return f.pollScan(ctx, &f.state) })
 		}
 		if err != nil {
 			return err
 		}
-		task.SetState(state)
-		if state.RequiredScanID == 0 {
+		task.SetState(f.state)
+		if f.state.RequiredScanID == 0 {
 			task.SetPhase("")
-			task.SetCompleteUntil(state.Watermark)
+			task.SetCompleteUntil(f.state.Watermark)
 		}
-		if err := w.retryFailures(ctx); err != nil {
-			return err
-		}
+		f.retryFailures(nil)
 	}
 }
 
 // startCursor takes the cursor before it requests the scan, so that one of them covers each change.
-func (w *worker) startCursor(ctx context.Context, state *followerState) error {
-	if err := w.Feeds.Enable(ctx, w.bucket.Id); err != nil {
+func (f *follower) startCursor(ctx context.Context) error {
+	if err := f.Feeds.Enable(ctx, f.bucket.Id); err != nil {
 		return err
 	}
-	cursor, err := w.Feeds.GetNewestCursor(ctx, w.bucket.Id)
+	cursor, err := f.Feeds.GetNewestCursor(ctx, f.bucket.Id)
 	if err != nil {
 		return err
 	}
-	state.Cursor = new(cursor.Partition(w.task.Index, int(w.bucket.Replication.TaskCount)))
-	if state.RequiredScanID, err = requestScan(ctx, w.Buckets, w.bucket.Id); err != nil {
+	f.next = cursor.Partition(f.task.Index, int(f.bucket.Replication.TaskCount))
+	f.state.Cursor = new(f.next)
+	if f.state.RequiredScanID, err = requestScan(ctx, f.Buckets, f.bucket.Id); err != nil {
 		return err
 	}
-	w.task.SetState(state)
-	return w.task.Save(ctx) // Otherwise the next attempt would restart the scan.
+	f.task.SetState(f.state)
+	return f.task.Save(ctx) // Otherwise the next attempt would restart the scan.
 }
 
-func (w *worker) followBatch(ctx context.Context, state *followerState) error {
-	page, err := w.readEvents(ctx, *state.Cursor)
+func (f *follower) followPage() error {
+	if err := f.waitForCapacity(); err != nil {
+		return err
+	}
+	page, _, err := f.readEvents(f.ctx, f.next)
 	if err != nil {
 		return err
 	}
-	batch, hasGap := w.groupEvents(page.Events)
+	works, hasGap := f.groupEvents(page.Events)
 	if hasGap {
-		if state.RequiredScanID, err = requestScan(ctx, w.Buckets, w.bucket.Id); err != nil {
-			return err
-		}
-	}
-	hasUnlistedFailures, err := w.synchronizeKeys(ctx, batch)
-	if err != nil {
-		return err
-	}
-	if hasUnlistedFailures {
-		// The cached map could miss a scan that began before the batch.
-		m, err := w.Source.RefreshMap(ctx)
+		scanID, err := requestScan(f.ctx, f.Buckets, f.bucket.Id)
 		if err != nil {
 			return err
 		}
-		state.RequiredScanID = m.Buckets[w.bucket.Id].GetReplication().GetScanId() + 1
-		state.HasUnlistedFailures = true
+		f.state.RequiredScanID = scanID
 	}
-	state.Cursor = &page.Next
-	if !page.Watermark.IsZero() {
-		state.Watermark = page.Watermark
+	for _, event := range page.Events {
+		if isRetagging(&event) && event.Time.Before(f.resumeTime) && f.selectsKey(event.Key) {
+			f.addRecheck(event.Key)
+		}
 	}
+	f.next, f.pages = page.Next, append(f.pages, followedPage{f.submit(works), page.Next, page.Watermark})
 	return nil
 }
 
+// advanceCursor passes the first pages that are done, and merges the other ones that are.
+func (f *follower) advanceCursor() error {
+	for ; len(f.pages) > 0 && f.pages[0].isDone(); f.pages = f.pages[1:] {
+		page := f.pages[0]
+		if page.hasUnlistedFailures {
+			// The cached map could miss a scan that began before the batch.
+			ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+			m, err := f.Source.RefreshMap(ctx)
+			if cancel(); err != nil {
+				return err
+			}
+			f.state.RequiredScanID = m.Buckets[f.bucket.Id].GetReplication().GetScanId() + 1
+			f.state.HasUnlistedFailures = true
+		}
+		f.state.Cursor, f.state.Watermark = &page.next, cmp.Or(page.watermark, f.state.Watermark)
+	}
+	var remaining []followedPage
+	for _, page := range f.pages {
+		if last := len(remaining) - 1; last > 0 && remaining[last].isDone() && page.isDone() && !page.hasUnlistedFailures {
+			remaining[last].next, remaining[last].watermark = page.next, cmp.Or(page.watermark, remaining[last].watermark)
+		} else {
+			remaining = append(remaining, page)
+		}
+	}
+	f.pages = remaining
+	return nil
+}
+
+func isRetagging(event *feed.Event) bool {
+	return event.Kind == feed.TagsChanged || event.Kind == feed.TagsDeleted
+}
+
 // groupEvents returns the work for each key. It leaves deletions to the deleters.
-func (r *replication) groupEvents(events []feed.Event) (batch []*keyWork, hasGap bool) {
+func (r *replication) groupEvents(events []feed.Event) (works []*keyWork, hasGap bool) {
 	workByKey := map[string]*keyWork{}
 	for _, event := range events {
 		hasGap = hasGap || event.Kind == feed.Gap
-		isRetagged := event.Kind == feed.TagsChanged || event.Kind == feed.TagsDeleted
+		isRetagged := isRetagging(&event)
 		isUndeleted := event.Origin == feed.OriginUndelete || event.Kind == feed.Deleted && event.IsDeleteMarker && event.IsCurrent && r.hasMarkerRule()
 		if event.Kind != feed.Created && !isRetagged && !isUndeleted || !r.selectsKey(event.Key) {
 			continue
@@ -143,9 +193,10 @@ func (r *replication) groupEvents(events []feed.Event) (batch []*keyWork, hasGap
 		work := workByKey[event.Key]
 		if work == nil {
 			work = &keyWork{key: event.Key}
-			workByKey[event.Key], batch = work, append(batch, work)
+			workByKey[event.Key], works = work, append(works, work)
 		}
-		work.comparesAll = work.comparesAll || isUndeleted
+		work.isUndeleted = work.isUndeleted || isUndeleted
+		work.comparesAll = work.isUndeleted
 		if isRetagged || event.Origin == feed.OriginUndelete {
 			if work.retaggedIDs == nil {
 				work.retaggedIDs = map[string]bool{}
@@ -153,40 +204,40 @@ func (r *replication) groupEvents(events []feed.Event) (batch []*keyWork, hasGap
 			work.retaggedIDs[event.VersionID] = true
 		}
 	}
-	return batch, hasGap
+	return works, hasGap
 }
 
 // pollScan clears the required scan once it is complete, and once this task lists the scan's failed keys of its partition.
-// The next scan starts with an empty failure list, and does not hold the recovery point.
-func (w *worker) pollScan(ctx context.Context, state *followerState) (err error) {
+// The next scan does not hold the recovery point.
+func (s *scheduler) pollScan(ctx context.Context, state *followerState) (err error) {
 	const tooManyFailures = "too many failed keys for a recovery point"
-	scanID := w.getCurrentScanID()
+	scanID := s.getCurrentScanID()
 	if scanID < state.RequiredScanID {
-		if state.HasUnlistedFailures && len(w.task.ListFailures()) == 0 {
-			_, err = requestScan(ctx, w.Buckets, w.bucket.Id)
+		if state.HasUnlistedFailures && hasRoomForFailures(s.task) {
+			_, err = requestScan(ctx, s.Buckets, s.bucket.Id)
 		}
-		w.task.SetPhase(tooManyFailures)
+		s.task.SetPhase(tooManyFailures)
 		return err
 	}
 	state.HasUnlistedFailures = false
-	taskCount := int(w.bucket.Replication.TaskCount)
+	taskCount := int(s.bucket.Replication.TaskCount)
 	for index := range taskCount {
 		var scan scanState
-		progress, err := w.task.ReadStoredState(ctx, w.formatScanJobID(scanID), index, &scan)
+		progress, err := s.task.ReadStoredState(ctx, s.formatScanJobID(scanID), index, &scan)
 		if err != nil {
 			return err
 		}
 		if scan.HasUnlistedFailures {
-			w.task.SetPhase(tooManyFailures)
+			s.task.SetPhase(tooManyFailures)
 			return nil
 		}
 		if !scan.IsComplete {
-			w.task.SetPhase("waiting for the verification")
+			s.task.SetPhase("waiting for the verification")
 			return nil
 		}
 		for key, errorText := range progress.Failures {
-			if feed.IsPartitionOf(key, w.task.Index, taskCount) && !w.task.AddFailure(key, errors.New(errorText)) {
-				w.task.SetPhase(tooManyFailures)
+			if feed.IsPartitionOf(key, s.task.Index, taskCount) && !s.task.AddFailure(key, errors.New(errorText)) {
+				s.task.SetPhase(tooManyFailures)
 				return nil
 			}
 		}
@@ -194,3 +245,6 @@ func (w *worker) pollScan(ctx context.Context, state *followerState) (err error)
 	state.RequiredScanID = 0
 	return nil
 }
+
+// hasRoomForFailures reports whether a scan may fit the keys that it cannot copy into the failure list.
+func hasRoomForFailures(task *jobs.Task) bool { return len(task.ListFailures()) < jobs.MaxFailures/2 }

@@ -2,6 +2,7 @@ package replicator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tristore/tristore/internal/object"
 )
@@ -17,6 +18,10 @@ type listing[Version any] struct {
 	fetchPage func(ctx context.Context, pageSize int) (versions []Version, isTruncated bool, err error)
 	getKey    func(Version) string
 	pageSize  int
+	// isSkipped, unless nil, filters the versions.
+	isSkipped func(Version) bool
+	// isEmptyAfter, unless nil, selects the errors that end the listing without failing it.
+	isEmptyAfter func(error) bool
 
 	buffered   []Version
 	isComplete bool
@@ -26,10 +31,13 @@ type listing[Version any] struct {
 func (l *listing[Version]) peekAt(ctx context.Context, distance int) (version Version, exists bool, err error) {
 	for distance >= len(l.buffered) && !l.isComplete {
 		page, isTruncated, err := l.fetchPage(ctx, l.pageSize)
-		if err != nil {
+		if err != nil && (l.isEmptyAfter == nil || !l.isEmptyAfter(err)) {
 			return version, false, err
 		}
-		l.buffered, l.isComplete = append(l.buffered, page...), !isTruncated
+		if l.isSkipped != nil {
+			page = slices.DeleteFunc(page, l.isSkipped)
+		}
+		l.buffered, l.isComplete = append(l.buffered, page...), !isTruncated || err != nil
 		l.pageSize = min(8*l.pageSize, maxPageSize)
 	}
 	if distance >= len(l.buffered) {
@@ -47,19 +55,37 @@ func (l *listing[Version]) peekKey(ctx context.Context) (string, error) {
 	return l.getKey(version), nil
 }
 
-// takeVersions returns and skips the versions of key, if that is the next key.
-func (l *listing[Version]) takeVersions(ctx context.Context, key string) ([]Version, error) {
+// peekLowerKey returns the lower of the next keys of two listings, or "" at the end of both.
+func peekLowerKey(ctx context.Context, peekFirst, peekSecond func(context.Context) (string, error)) (string, error) {
+	firstKey, err := peekFirst(ctx)
+	if err != nil {
+		return "", err
+	}
+	secondKey, err := peekSecond(ctx)
+	if err != nil || firstKey == "" || secondKey != "" && secondKey < firstKey {
+		return secondKey, err
+	}
+	return firstKey, nil
+}
+
+// countVersions buffers the versions of key, if that is the next key. takeVersions cannot fail afterwards.
+func (l *listing[Version]) countVersions(ctx context.Context, key string) (int, error) {
 	for count := 0; ; count++ {
-		version, exists, err := l.peekAt(ctx, count)
-		if err != nil {
-			return nil, err
-		}
-		if !exists || l.getKey(version) != key {
-			versions := l.buffered[:count:count]
-			l.buffered = l.buffered[count:]
-			return versions, nil
+		if version, exists, err := l.peekAt(ctx, count); !exists || l.getKey(version) != key {
+			return count, err
 		}
 	}
+}
+
+// takeVersions returns and skips the versions of key, if that is the next key.
+func (l *listing[Version]) takeVersions(ctx context.Context, key string) ([]Version, error) {
+	count, err := l.countVersions(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	versions := l.buffered[:count:count]
+	l.buffered = l.buffered[count:]
+	return versions, nil
 }
 
 func (r *replication) listSource(prefix, startAfter string, pageSize int) *listing[object.ListEntry] {

@@ -2,7 +2,10 @@ package replicator
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -10,8 +13,10 @@ import (
 const originHeader = "X-Amz-Meta-Tristore-Origin"
 
 const (
-	originFormat = "%x %d %d %s %d %s"
-	gapSuffix    = " gap"
+	originFormat     = "%x %d %d %s %d %s"
+	originFieldCount = 6
+	gapSuffix        = " gap"
+	readTimeBase     = 36
 )
 
 // versionIdentity tells the versions of a key apart, also the null versions that have replaced each other.
@@ -33,14 +38,45 @@ type origin struct {
 	// followsGap means that an older version could not be copied before this one. The target stores that with the copy,
 	// because the task may end before it has retried the key or stored its failure.
 	followsGap bool
+
+	// The remaining fields need release.ExplicitOrigins.
+	keyDigest, headerDigest string
+	// readMs orders the versions with the number zero. It is the elapsed time at which the version was read for this copy,
+	// and exceeds that of every copy that the writer had seen.
+	readMs int64
+	// revision exceeds that of every copy of the same version that this one supersedes.
+	revision uint64
+}
+
+// computeDigest returns 48 bits of a hash, in 8 characters.
+func computeDigest(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return base64.RawURLEncoding.EncodeToString(sum[:6])
 }
 
 func (o origin) String() string {
 	text := fmt.Sprintf(originFormat, o.bucketID, o.incarnation, o.number, o.versionID, o.modifiedMs, o.etag)
+	if o.isExplicit() {
+		text += " k" + o.keyDigest + " h" + o.headerDigest
+	}
+	if o.readMs != 0 {
+		text += " t" + strconv.FormatInt(o.readMs, readTimeBase)
+	}
+	if o.revision != 0 {
+		text += " r" + strconv.FormatUint(o.revision, 10)
+	}
 	if o.followsGap {
 		text += gapSuffix
 	}
 	return text
+}
+
+// isExplicit reports whether o has the fields of release.ExplicitOrigins.
+func (o *origin) isExplicit() bool { return o.keyDigest != "" }
+
+// isOfKey is also true for an origin that names no key.
+func (o *origin) isOfKey(key string) bool {
+	return !o.isExplicit() || o.keyDigest == computeDigest(key)
 }
 
 // parseOrigin returns the first origin of a header's value, or nil, and the remainder of that value.
@@ -48,7 +84,21 @@ func parseOrigin(value string) (_ *origin, remainder string) {
 	first, remainder, _ := strings.Cut(value, ",")
 	var o origin
 	first, o.followsGap = strings.CutSuffix(first, gapSuffix)
-	if _, err := fmt.Sscanf(first, originFormat, &o.bucketID, &o.incarnation, &o.number, &o.versionID, &o.modifiedMs, &o.etag); err != nil {
+	_, err := fmt.Sscanf(first, originFormat, &o.bucketID, &o.incarnation, &o.number, &o.versionID, &o.modifiedMs, &o.etag)
+	for index, field := range strings.Fields(first) {
+		switch {
+		case err != nil || index < originFieldCount:
+		case field[0] == 'k':
+			o.keyDigest = field[1:]
+		case field[0] == 'h':
+			o.headerDigest = field[1:]
+		case field[0] == 't':
+			o.readMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
+		case field[0] == 'r':
+			o.revision, err = strconv.ParseUint(field[1:], 10, 64)
+		}
+	}
+	if err != nil {
 		return nil, value
 	}
 	return &o, remainder
@@ -64,7 +114,11 @@ func hasOriginIn(value string, bucketID uint64) bool {
 	return false
 }
 
-// compareOrigins orders the versions of a key, oldest first. Those that compare equal were copied in their order.
+// compareOrigins orders the versions of a key in one bucket, oldest first. Those that compare equal were copied in their order.
 func compareOrigins(a, b *origin) int {
-	return cmp.Or(cmp.Compare(a.bucketID, b.bucketID), cmp.Compare(a.incarnation, b.incarnation), cmp.Compare(a.number, b.number))
+	return cmp.Or(cmp.Compare(a.incarnation, b.incarnation), cmp.Compare(a.number, b.number), cmp.Compare(a.readMs, b.readMs))
+}
+
+func (i versionIdentity) computeDigest() string {
+	return computeDigest(fmt.Sprint(i.bucketID, " ", i.versionID, " ", i.modifiedMs, " ", i.etag))
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/tristore/tristore/internal/object"
@@ -27,8 +30,9 @@ import (
 const stallTimeout = time.Minute
 
 var (
-	errStalled     = fmt.Errorf("the endpoint has not responded for %v", stallTimeout)
-	errUnversioned = errors.New("versioning is not enabled")
+	errStalled        = fmt.Errorf("the endpoint has not responded for %v", stallTimeout)
+	errUnreadableCopy = errors.New("the copy cannot be read")
+	errUnversioned    = errors.New("versioning is not enabled")
 )
 
 // Endpoint addresses a bucket in path style.
@@ -38,15 +42,28 @@ type Endpoint struct{ URL, Region, AccessKey, SecretKey, Bucket string }
 type RemoteBucket struct {
 	client *s3.Client
 	name   *string
-	// lacksConditions means that the endpoint has answered a conditional write with 501.
+	// lacksConditions means that the endpoint has answered a conditional write with 501, and accepted it without its condition.
 	lacksConditions atomic.Bool
+	traits          atomic.Pointer[endpointTraits]
+	// directories has names below which the endpoint has listed keys.
+	directories cache[bool]
+	// knownCopies has results of readHeader, without the header, by version ID and key.
+	knownCopies cache[*remoteVersion]
+}
+
+// endpointTraits is what the response to GetBucketVersioning shows about an endpoint.
+type endpointTraits struct {
+	// bucketID is zero unless the endpoint is a gateway that sends BucketIDHeader.
+	bucketID uint64
+	// hidesNestedKeys means that the endpoint does not list the key a/b while it has the key a.
+	hidesNestedKeys bool
 }
 
 // NewRemoteBucket uses no configuration of the environment.
 func NewRemoteBucket(httpClient *http.Client, endpoint Endpoint) *RemoteBucket {
 	credentials := aws.Credentials{AccessKeyID: endpoint.AccessKey, SecretAccessKey: endpoint.SecretKey}
 	return &RemoteBucket{name: &endpoint.Bucket, client: s3.New(s3.Options{
-		BaseEndpoint: &endpoint.URL, Region: endpoint.Region, UsePathStyle: true, HTTPClient: httpClient, Retryer: aws.NopRetryer{},
+		BaseEndpoint: &endpoint.URL, Region: endpoint.Region, UsePathStyle: true, HTTPClient: httpClient, Retryer: aws.NopRetryer{}, HTTPSignerV4: newRequestSigner(),
 		Credentials:                aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	})}
@@ -57,6 +74,8 @@ type remoteError struct {
 	status int // Zero without a response.
 	code   string
 	text   string
+	// isUnsent means that no connection was opened.
+	isUnsent bool
 }
 
 func (e *remoteError) Error() string { return e.text }
@@ -67,6 +86,13 @@ func getRemoteError(err error) remoteError {
 		return *found
 	}
 	return remoteError{}
+}
+
+// hasUnknownOutcome reports whether the endpoint may still apply the request that failed with err.
+func hasUnknownOutcome(err error) bool {
+	response, isRemote := errors.AsType[*remoteError](err)
+	return isRemote && !response.isUnsent && response.status/100 != 4 &&
+		response.status != http.StatusServiceUnavailable && response.status != http.StatusNotImplemented
 }
 
 // translateError shortens an error of the SDK.
@@ -85,6 +111,8 @@ func translateError(ctx context.Context, err error) error {
 		cause = fmt.Sprintf("status %d, %s: %s", translated.status, translated.code, response.ErrorMessage())
 	} else if transport, isTransport := errors.AsType[*url.Error](err); isTransport {
 		cause = cmp.Or(context.Cause(ctx), transport.Err).Error()
+		network, isNetwork := errors.AsType[*net.OpError](err)
+		translated.isUnsent = isNetwork && network.Op == "dial"
 	}
 	translated.text = operation.OperationName + ": " + cause
 	return translated
@@ -116,6 +144,20 @@ func (r watchedReader) Read(output []byte) (int, error) {
 	return r.Reader.Read(output)
 }
 
+// responseReader keeps the error of a response's body, which a consumer can obscure.
+type responseReader struct {
+	io.Reader
+	err atomic.Pointer[remoteError]
+}
+
+func (r *responseReader) Read(output []byte) (int, error) {
+	byteCount, err := r.Reader.Read(output)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err.Store(&remoteError{status: http.StatusOK, text: "GetObject: " + err.Error()})
+	}
+	return byteCount, err
+}
+
 // callRemote sends a request whose bodies are small.
 func callRemote[Input, Output any](
 	ctx context.Context, call func(context.Context, *Input, ...func(*s3.Options)) (*Output, error), input *Input, options ...func(*s3.Options),
@@ -128,8 +170,13 @@ func callRemote[Input, Output any](
 
 func (b *RemoteBucket) checkVersioning(ctx context.Context) error {
 	output, err := callRemote(ctx, b.client.GetBucketVersioning, &s3.GetBucketVersioningInput{Bucket: b.name})
-	if err == nil && output.Status != types.BucketVersioningStatusEnabled {
-		err = errUnversioned
+	if err == nil {
+		header := getResponseHeader(output.ResultMetadata)
+		bucketID, _ := strconv.ParseUint(header.Get(BucketIDHeader), 16, 64) // It is zero without the header.
+		b.traits.Store(&endpointTraits{bucketID: bucketID, hidesNestedKeys: strings.HasPrefix(header.Get("Server"), "MinIO")})
+		if output.Status != types.BucketVersioningStatusEnabled {
+			err = errUnversioned
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("bucket %q: %w", *b.name, err)
@@ -137,14 +184,43 @@ func (b *RemoteBucket) checkVersioning(ctx context.Context) error {
 	return nil
 }
 
+func getResponseHeader(metadata middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Header
+}
+
+// replicatesTo reports whether the bucket is in a tristore cluster, and replicates to a bucket with the name.
+func (b *RemoteBucket) replicatesTo(ctx context.Context, name string) (bool, error) {
+	if b.traits.Load().bucketID == 0 {
+		return false, nil
+	}
+	output, err := callRemote(ctx, b.client.GetBucketReplication, &s3.GetBucketReplicationInput{Bucket: b.name})
+	if err != nil {
+		if getRemoteError(err).status/100 == 4 {
+			err = nil
+		}
+		return false, err
+	}
+	return output.ReplicationConfiguration != nil && slices.ContainsFunc(output.ReplicationConfiguration.Rules, func(rule types.ReplicationRule) bool {
+		return rule.Destination != nil && strings.HasSuffix(aws.ToString(rule.Destination.Bucket), ":"+name)
+	}), nil
+}
+
 // remoteVersion is a version or a delete marker of a RemoteBucket.
 type remoteVersion struct {
 	key, versionID, etag     string
 	size                     int64
+	modified                 time.Time
 	isLatest, isDeleteMarker bool
 	// readHeader sets the remaining fields. origin is nil for a version that is no copy.
 	header http.Header
 	origin *origin
+	// isIntact means that the ETag and the headers of a copy agree with its origin.
+	isIntact bool
+}
+
+// hasOtherETag reports whether the ETag of a copy contradicts its origin. With a KMS key, the ETag is no MD5.
+func (v *remoteVersion) hasOtherETag() bool {
+	return v.etag != v.origin.etag && !strings.HasPrefix(v.header.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
 }
 
 // isNullVersionID reports whether versionID is that of a write without versioning, which the next one replaces.
@@ -159,18 +235,19 @@ func (v *remoteVersion) isDurable() bool {
 
 func trimETag(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
 
-// listVersions leaves the position of a noncurrent delete marker within its key undefined.
+// listVersions sends no marker that lacks the prefix, because MinIO refuses that.
 func (b *RemoteBucket) listVersions(prefix, startAfter string, pageSize int) *listing[*remoteVersion] {
 	input := &s3.ListObjectVersionsInput{Bucket: b.name, Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
-	if startAfter != "" {
+	hasPrefix := strings.HasPrefix(startAfter, prefix)
+	if startAfter != "" && hasPrefix {
 		input.KeyMarker = &startAfter
 	}
 	return &listing[*remoteVersion]{
-		pageSize: pageSize,
-		getKey:   func(version *remoteVersion) string { return version.key },
+		pageSize: pageSize, isComplete: !hasPrefix && startAfter > prefix,
+		getKey: func(version *remoteVersion) string { return version.key },
 		fetchPage: func(ctx context.Context, pageSize int) ([]*remoteVersion, bool, error) {
 			input.MaxKeys = new(int32(pageSize))
-			output, err := callRemote(ctx, b.client.ListObjectVersions, input)
+			output, err := callRemote(ctx, b.client.ListObjectVersions, input, withMarkersAsVersions)
 			if err != nil {
 				return nil, false, err
 			}
@@ -195,23 +272,21 @@ func decodeVersionPage(page *s3.ListObjectVersionsOutput) (versions []*remoteVer
 		err = cmp.Or(err, decodeErr)
 		return decoded
 	}
-	var noncurrentMarkers []*remoteVersion
-	for _, listed := range page.DeleteMarkers {
-		marker := &remoteVersion{key: decodeKey(listed.Key), versionID: aws.ToString(listed.VersionId), isLatest: aws.ToBool(listed.IsLatest), isDeleteMarker: true}
-		if marker.isLatest {
-			versions = append(versions, marker)
-		} else {
-			noncurrentMarkers = append(noncurrentMarkers, marker)
-		}
-	}
 	for _, listed := range page.Versions {
 		versions = append(versions, &remoteVersion{
-			key: decodeKey(listed.Key), versionID: aws.ToString(listed.VersionId), isLatest: aws.ToBool(listed.IsLatest),
-			etag: trimETag(listed.ETag), size: aws.ToInt64(listed.Size),
+			key: decodeKey(listed.Key), versionID: aws.ToString(listed.VersionId), isLatest: aws.ToBool(listed.IsLatest), modified: aws.ToTime(listed.LastModified),
+			etag: trimETag(listed.ETag), size: aws.ToInt64(listed.Size), isDeleteMarker: listed.StorageClass == markerStorageClass,
 		})
 	}
-	versions = append(versions, noncurrentMarkers...)
-	slices.SortStableFunc(versions, func(a, b *remoteVersion) int { return strings.Compare(a.key, b.key) })
+	for _, listed := range page.DeleteMarkers { // Only an element with attributes remains here.
+		versions = append(versions, &remoteVersion{
+			key: decodeKey(listed.Key), versionID: aws.ToString(listed.VersionId), isLatest: aws.ToBool(listed.IsLatest), modified: aws.ToTime(listed.LastModified),
+			isDeleteMarker: true,
+		})
+	}
+	slices.SortStableFunc(versions, func(a, b *remoteVersion) int {
+		return cmp.Or(strings.Compare(a.key, b.key), compareFlags(b.isLatest, a.isLatest))
+	})
 	if nextKey = decodeKey(page.NextKeyMarker); aws.ToBool(page.IsTruncated) && nextKey == "" {
 		err = errors.New("ListObjectVersions: a truncated page has no NextKeyMarker")
 	}
@@ -234,9 +309,26 @@ func (b *RemoteBucket) readHeader(ctx context.Context, version *remoteVersion) e
 	}
 	version.versionID = cmp.Or(version.versionID, aws.ToString(output.VersionId))
 	version.etag, version.size = trimETag(output.ETag), aws.ToInt64(output.ContentLength)
-	version.header = awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
-	version.origin, _ = parseOrigin(version.header.Get(originHeader))
+	version.header = getResponseHeader(output.ResultMetadata)
+	if version.origin, _ = parseOrigin(version.header.Get(originHeader)); version.origin != nil {
+		_, hasExactHeaders := version.decodeHeaders()
+		version.isIntact = hasExactHeaders && !version.hasOtherETag()
+	}
 	return nil
+}
+
+// readOrigin is readHeader for a caller that needs no header. A version with an ID never changes, so it is asked for only once.
+func (b *RemoteBucket) readOrigin(ctx context.Context, version *remoteVersion) error {
+	cacheKey := version.versionID + " " + version.key
+	if known := b.knownCopies.get(cacheKey); known != nil {
+		version.origin, version.isIntact = known.origin, known.isIntact
+		return nil
+	}
+	err := b.readHeader(ctx, version)
+	if err == nil && !isNullVersionID(version.versionID) {
+		b.knownCopies.set(cacheKey, &remoteVersion{origin: version.origin, isIntact: version.isIntact})
+	}
+	return err
 }
 
 // readTags always asks, because some endpoints omit the count of tags from the response to HEAD.
@@ -270,18 +362,21 @@ func (b *RemoteBucket) writeTags(ctx context.Context, version *remoteVersion, ta
 
 // putDeleteMarker checks the versioning state first, because the same request would otherwise destroy a null version.
 // ifMatch, unless empty, is the ETag that the current version must have.
-func (b *RemoteBucket) putDeleteMarker(ctx context.Context, key, ifMatch string) error {
+func (b *RemoteBucket) putDeleteMarker(ctx context.Context, key, ifMatch string) (*remoteVersion, error) {
 	if err := b.checkVersioning(ctx); err != nil {
-		return err
+		return nil, errors.New(err.Error()) // The deletion was not sent, so its outcome is known.
 	}
 	input := &s3.DeleteObjectInput{Bucket: b.name, Key: &key}
 	_, input.IfMatch = b.getConditions(&upload{ifMatch: ifMatch})
-	_, err := callRemote(ctx, b.client.DeleteObject, input)
+	output, err := callRemote(ctx, b.client.DeleteObject, input)
 	if input.IfMatch != nil && getRemoteError(err).status == http.StatusNotImplemented { // Its uploads may still support conditions.
 		input.IfMatch = nil
-		_, err = callRemote(ctx, b.client.DeleteObject, input)
+		output, err = callRemote(ctx, b.client.DeleteObject, input)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return &remoteVersion{key: key, versionID: aws.ToString(output.VersionId), isLatest: true, isDeleteMarker: true}, nil
 }
 
 func (b *RemoteBucket) deleteVersion(ctx context.Context, version *remoteVersion) error {
@@ -299,8 +394,12 @@ func (b *RemoteBucket) readContent(ctx context.Context, version *remoteVersion, 
 	}
 	output, err := b.client.GetObject(ctx, input)
 	if err != nil {
-		return translateError(ctx, err)
+		return fmt.Errorf("%w: %w", errUnreadableCopy, translateError(ctx, err))
 	}
+	body := &responseReader{Reader: output.Body}
 	defer output.Body.Close()
-	return consume(watchedReader{output.Body, timer}, aws.ToInt64(output.ContentLength))
+	if err = consume(watchedReader{body, timer}, aws.ToInt64(output.ContentLength)); err != nil && body.err.Load() != nil {
+		return fmt.Errorf("%w: %w", errUnreadableCopy, body.err.Load())
+	}
+	return err
 }

@@ -1,20 +1,29 @@
 // Package replicator copies the versions of a bucket to a versioned bucket at any S3 endpoint, and restores them from there.
 //
 // Three jobs do the work. Followers read partitions of the bucket's feed, and copy the keys that its events name. A scan
-// merges the version listings of both buckets; it copies the existing objects, and is also the verification. Deleters read
-// the feed again after a delay. All of them call the same synchronization of one key, which takes its facts from the
-// two buckets and none from an event, so any work can be repeated.
+// merges the version listings of both buckets; it copies the existing objects, and is also the verification. Deleters keep
+// the feed's deletions until their delay has passed. All of them call the same synchronization of one key, which takes
+// the versions from the two buckets, so any work can be repeated.
 //
 // Invariants:
 //  1. Every version that was acknowledged before the recovery point, matches a rule and still exists is at the target or
 //     in a failure list. The recovery point is the last watermark that all followers have passed, once a scan that began
 //     after their cursors is complete.
-//  2. The versions of a key are copied oldest first. Each copy has a header with its origin, which orders a restoration
-//     and states whether an older version was skipped.
-//  3. Only a deleter removes a version from the target, and only if the source still lacks it after the delay.
-//
-// A request that timed out can take effect after a later one. Its condition refuses it, unless the target ignores conditions
-// or the later version has the same ETag. The target then has a wrong current version until the key changes or a scan runs.
+//  2. Identity is explicit. The origin of a copy names its key, its version and its headers, and orders it among the versions
+//     and among the copies of its own. A key that the target cannot keep apart from others has an alias. A restored version
+//     names the copy that it came from, and is never sent back to that target.
+//  3. backupHistory is the only interpretation of a target, so a verification checks what a restoration would write.
+//  4. A deletion reaches the target only if the feed, or the date of a delete marker that is still current, proves that this
+//     very deletion has stood for the whole delay. Only a deleter removes a version, and only one that the source lacks.
+//  5. A verification that finishes has compared every version that it counts. An error is no pass, and a retry has the same
+//     sample. One corrupt copy in the sample makes it compare all bytes.
+//  6. A key delays no other key. Whatever its error, it is in a failure list after two minutes in which the target answers.
+//  7. A restoration appends to a key only while the destination has nothing but its own earlier steps, and withdraws
+//     a version that has superseded another write.
+//  8. A request with an unknown outcome can take effect after a later one, and then changes no restoration. A late copy loses
+//     against an equal or a later one. A late change of tags, or a late deletion, meets a copy that a new revision has
+//     superseded. A late delete marker lacks its record. A recheck corrects the target's own current version, and the tags
+//     that a task was changing when it crashed.
 package replicator
 
 import (
@@ -24,7 +33,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,6 +56,7 @@ const (
 	maxTaskCount = 64
 	// controlTimeout bounds a change of the bucket in control, and the check of a new target.
 	controlTimeout = 10 * time.Second
+	scanInfix      = "-scan-"
 )
 
 // Errors of a configuration.
@@ -76,7 +88,7 @@ func (s *Service) Configure(ctx context.Context, bucket *clusterpb.Bucket, repli
 		return fmt.Errorf("%w: replication needs cluster version %d, and the cluster is at %d", ErrInvalidTarget, release.BucketReplication, m.ClusterVersion())
 	}
 	candidate := &clusterpb.Bucket{Id: bucket.Id, Owner: bucket.Owner, Replication: replication}
-	if err := s.checkTarget(ctx, m, candidate); err != nil {
+	if err := s.checkConfiguration(ctx, m, candidate); err != nil {
 		return fmt.Errorf("%w: %s", ErrInvalidTarget, err.Error()) // The cause must not select the response.
 	}
 	if err := s.Feeds.Enable(ctx, bucket.Id); err != nil {
@@ -95,13 +107,17 @@ func (s *Service) Configure(ctx context.Context, bucket *clusterpb.Bucket, repli
 	return err
 }
 
-func (s *Service) checkTarget(ctx context.Context, m *cluster.Map, bucket *clusterpb.Bucket) error {
-	target, _, err := s.openTarget(bucket)
+func (s *Service) checkConfiguration(ctx context.Context, m *cluster.Map, bucket *clusterpb.Bucket) error {
+	opened, err := s.Destinations.Open(destination.ParseARN(bucket.Replication.Role), bucket.Owner)
+	if err != nil {
+		return err
+	}
+	target, err := s.newTarget(opened, bucket)
 	if err != nil {
 		return err
 	}
 	for _, other := range m.Buckets {
-		if other.Id != bucket.Id && other.Replication != nil && formatTargetURL(m, other) == formatTargetURL(m, bucket) {
+		if other.Id != bucket.Id && other.Replication != nil && formatTargetURL(findDestination(m, other), other) == formatTargetURL(opened.Destination, bucket) {
 			return fmt.Errorf("another bucket replicates to %q at that endpoint, and a target has one source", bucket.Replication.TargetBucket)
 		}
 	}
@@ -116,21 +132,18 @@ func findDestination(m *cluster.Map, bucket *clusterpb.Bucket) *clusterpb.Destin
 	return found
 }
 
-func formatTargetURL(m *cluster.Map, bucket *clusterpb.Bucket) string {
-	return strings.ToLower(strings.TrimRight(findDestination(m, bucket).GetS3Url(), "/")) + "/" + bucket.Replication.TargetBucket
+// formatTargetURL is the same for all spellings of a URL.
+func formatTargetURL(found *clusterpb.Destination, bucket *clusterpb.Bucket) string {
+	return strings.ToLower(strings.TrimRight(found.GetS3Url(), "/")) + "/" + bucket.Replication.TargetBucket
 }
 
-func (s *Service) openTarget(bucket *clusterpb.Bucket) (*RemoteBucket, destination.Destination, error) {
-	opened, err := s.Destinations.Open(destination.ParseARN(bucket.Replication.Role), bucket.Owner)
-	if err != nil {
-		return nil, opened, err
-	}
+func (s *Service) newTarget(opened destination.Destination, bucket *clusterpb.Bucket) (*RemoteBucket, error) {
 	if kind := destination.GetKind(opened.Destination); kind != destination.KindS3 {
-		return nil, opened, fmt.Errorf("destination %q has the kind %s, expected %s", opened.Name, kind, destination.KindS3)
+		return nil, fmt.Errorf("destination %q has the kind %s, expected %s", opened.Name, kind, destination.KindS3)
 	}
 	return NewRemoteBucket(s.HTTP, Endpoint{
 		URL: opened.S3Url, Region: opened.S3Region, AccessKey: opened.S3AccessKey, SecretKey: opened.Secret, Bucket: bucket.Replication.TargetBucket,
-	}), opened, nil
+	}), nil
 }
 
 // requestScan starts a scan of a bucket in place of the present one, and returns its ID.
@@ -154,7 +167,10 @@ type replication struct {
 	bucket *clusterpb.Bucket
 	// jobID is that of the followers, and the prefix of the others.
 	jobID       string
+	targetURL   string
 	incarnation uint64
+	// hasStoredCorruption means that a task has stored a corruptCount.
+	hasStoredCorruption atomic.Bool
 }
 
 // ListJobs is a jobs.Provider.
@@ -164,8 +180,8 @@ func (s *Service) ListJobs(m *cluster.Map) (listed []jobs.Job) {
 		if !slices.ContainsFunc(configuration.GetRules(), func(rule *clusterpb.ReplicationRule) bool { return rule.Filter.Enabled }) {
 			continue
 		}
-		r := &replication{Service: s, bucket: bucket, incarnation: m.Header.RecoveryIncarnation}
-		r.jobID = fmt.Sprintf("replication-%d-%x-%x", bucket.Id, configuration.Id, xxhash.Sum64String(formatTargetURL(m, bucket)))
+		r := &replication{Service: s, bucket: bucket, incarnation: m.Header.RecoveryIncarnation, targetURL: formatTargetURL(findDestination(m, bucket), bucket)}
+		r.jobID = fmt.Sprintf("%s%x", formatJobIDPrefix(bucket), xxhash.Sum64String(r.targetURL))
 		job := jobs.Job{Bucket: bucket.Name, Name: destination.ParseARN(configuration.Role), TaskCount: int(configuration.TaskCount)}
 		addJob := func(id, kind string, maxLag time.Duration, run func(context.Context, *jobs.Task) error) {
 			job.ID, job.Kind, job.MaxLag, job.Run = id, kind, maxLag, run
@@ -183,8 +199,19 @@ func (s *Service) ListJobs(m *cluster.Map) (listed []jobs.Job) {
 	return listed
 }
 
+// IsFormerScan reports whether jobID is that of a scan of bucket that precedes its present one.
+func IsFormerScan(jobID string, bucket *clusterpb.Bucket) bool {
+	followerID, number, _ := strings.Cut(jobID, scanInfix)
+	scanID, err := strconv.ParseUint(number, 10, 64)
+	return err == nil && strings.HasPrefix(followerID, formatJobIDPrefix(bucket)) && scanID < bucket.Replication.ScanId
+}
+
+func formatJobIDPrefix(bucket *clusterpb.Bucket) string {
+	return fmt.Sprintf("replication-%d-%x-", bucket.Id, bucket.Replication.Id)
+}
+
 func (r *replication) formatScanJobID(scanID uint64) string {
-	return fmt.Sprint(r.jobID, "-scan-", scanID)
+	return fmt.Sprint(r.jobID, scanInfix, scanID)
 }
 
 func (r *replication) getCurrentScanID() uint64 {

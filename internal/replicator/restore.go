@@ -3,14 +3,9 @@ package replicator
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
-	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,15 +14,12 @@ import (
 )
 
 const (
-	// maxRestoreAttempts of one version or request last for about a minute.
+	// maxRestoreAttempts of one version or request last for about a minute. An error that will probably recur gets maxRefusedAttempts.
 	maxRestoreAttempts = 12
+	maxRefusedAttempts = 4
+	// maxRestoreFailures in a row, without a restored version between them, end a restoration.
 	maxRestoreFailures = 100
 )
-
-var errOtherHistory = errors.New("the destination has versions of this key that are not from the backup, so nothing was added")
-
-// restoredHeaders are stored with an object, beside its user metadata.
-var restoredHeaders = []string{"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires", "X-Amz-Website-Redirect-Location"}
 
 // RestoreReport counts the work of a Restoration.
 type RestoreReport struct {
@@ -57,6 +49,13 @@ type Restoration struct {
 
 	mutex  sync.Mutex
 	report RestoreReport
+	// recentFailureCount counts the failures since report.Versions was versionsAtFailure.
+	recentFailureCount, versionsAtFailure int64
+	// misplaced has the names under which the backup holds copies of other keys, and aliased the copies under aliases. Both are by origin.
+	misplaced map[string]string
+	aliased   map[string]bool
+	// hasSlashAliases means that a key which begins with "/" has an alias.
+	hasSlashAliases bool
 }
 
 // Report returns the counts so far.
@@ -80,29 +79,53 @@ func (r *Restoration) Run(ctx context.Context) error {
 	if err := checkBucket(ctx, r.Backup); err != nil && !errors.Is(err, errUnversioned) {
 		return fmt.Errorf("check the backup: %w", err)
 	}
-	backup, present := r.Backup.listVersions(r.Prefix, "", maxPageSize), r.Destination.listVersions(r.Prefix, "", maxPageSize)
+	r.misplaced, r.aliased = map[string]string{}, map[string]bool{}
+	err := retryRestoreStep(ctx, func() error {
+		key, err := r.Backup.listBackup("/", "").reserved.peekKey(ctx)
+		r.hasSlashAliases = key != ""
+		return err
+	})
+	backup := r.Backup.listBackup(r.Prefix, "")
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(r.Concurrency)
-	for {
-		var key string
-		var versions, presentVersions []*remoteVersion
-		err := retryRestoreStep(ctx, func() (err error) {
-			if key, err = backup.peekKey(ctx); err != nil || key == "" {
-				return err
+	for err == nil {
+		var history *backupHistory
+		err = retryRestoreStep(ctx, func() error {
+			key, err := backup.peekKey(ctx)
+			if err == nil && key != "" {
+				history, err = backup.takeHistory(ctx, key)
 			}
-			// The listing of the backup advances last, so that a repetition finds the same key.
-			if presentVersions == nil {
-				if presentVersions, err = skipToKey(ctx, present, key); err != nil {
-					return err
-				}
-			}
-			versions, err = backup.takeVersions(ctx, key)
 			return err
 		})
-		if err != nil || key == "" {
-			return cmp.Or(group.Wait(), err)
+		if err != nil || history == nil {
+			break
 		}
-		group.Go(func() error { return r.restoreKey(ctx, versions, presentVersions) })
+		group.Go(func() error { return r.restoreKey(ctx, history) })
+	}
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if backup.reservedErr != nil {
+		r.addFailure(reservedPrefix, fmt.Errorf("the keys that the backup holds below this prefix are missing, if it has any: %w", backup.reservedErr))
+	}
+	for source, name := range r.misplaced {
+		if !r.aliased[source] {
+			r.addFailure(name, errors.New("the backup holds a version of another key under this name, and nowhere else"))
+		}
+	}
+	return nil
+}
+
+// noteMovedCopy records a copy that is not under its key: under its alias, or under the name for which the backup took that key.
+func (r *Restoration) noteMovedCopy(copied *remoteVersion, isAliased bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if source := copied.origin.keyDigest + copied.origin.computeDigest(); isAliased {
+		r.aliased[source] = true
+	} else {
+		r.misplaced[source] = copied.key
 	}
 }
 
@@ -118,36 +141,22 @@ func checkBucket(ctx context.Context, bucket *RemoteBucket) (refusal error) {
 	return cmp.Or(refusal, err)
 }
 
-// skipToKey skips the keys before key, and returns the versions of key.
-func skipToKey(ctx context.Context, versions *listing[*remoteVersion], key string) ([]*remoteVersion, error) {
-	for {
-		next, err := versions.peekKey(ctx)
-		if err != nil || next == "" || next > key {
-			return nil, err
-		}
-		if taken, err := versions.takeVersions(ctx, next); err != nil || next == key {
-			return taken, err
-		}
-	}
-}
-
 func retryRestoreStep(ctx context.Context, step func() error) error {
 	var backoff jobs.Backoff
-	for attempt := 1; ; attempt++ {
+	for attempt, refusalCount := 1, 0; ; attempt++ {
 		err := cmp.Or(ctx.Err(), step())
-		if err == nil || attempt == maxRestoreAttempts || errors.Is(err, errOtherHistory) || !backoff.Wait(ctx) {
+		if isRefusal(err) && !isConflict(err) && getRemoteError(err).status != http.StatusRequestTimeout || errors.Is(err, errWrongETag) || errors.Is(err, errUnusableName) {
+			refusalCount++
+		}
+		if err == nil || attempt == maxRestoreAttempts || refusalCount == maxRefusedAttempts || isRestoreConflict(err) || !backoff.Wait(ctx) {
 			return err
 		}
 	}
 }
 
 // restoreKey returns an error only to end the restoration.
-func (r *Restoration) restoreKey(ctx context.Context, versions, present []*remoteVersion) error {
-	key := versions[0].key
-	history, err := r.readHistory(ctx, versions)
-	if err == nil && len(history) > 0 {
-		err = r.appendHistory(ctx, history, present)
-	}
+func (r *Restoration) restoreKey(ctx context.Context, history *backupHistory) error {
+	err := (&keyRestoration{Restoration: r, history: history, stepsByID: map[string]int{}}).run(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
@@ -155,153 +164,27 @@ func (r *Restoration) restoreKey(ctx context.Context, versions, present []*remot
 		return ctx.Err()
 	case err == nil:
 		r.report.Keys++
-		return nil
-	case errors.Is(err, errOtherHistory):
+	case isRestoreConflict(err):
 		r.report.Conflicts++
+		r.OnFailure(history.key, err)
 	default:
-		r.report.Failures++
+		r.addFailure(history.key, err)
+		if r.versionsAtFailure != r.report.Versions {
+			r.recentFailureCount, r.versionsAtFailure = 0, r.report.Versions
+		}
+		// A key that an earlier run has restored as far as possible fails without a request.
+		if !errors.Is(err, errLacksOlder) && !errors.Is(err, errAlteredCopy) {
+			r.recentFailureCount++
+		}
 	}
+	if r.recentFailureCount >= maxRestoreFailures {
+		return fmt.Errorf("stopped after %d failed keys in a row", maxRestoreFailures)
+	}
+	return nil
+}
+
+// addFailure needs the mutex.
+func (r *Restoration) addFailure(key string, err error) {
+	r.report.Failures++
 	r.OnFailure(key, err)
-	if r.report.Failures >= maxRestoreFailures {
-		return fmt.Errorf("stopped after %d failed keys", maxRestoreFailures)
-	}
-	return nil
-}
-
-// readHistory returns one copy of each source version, oldest first, and then the delete marker if that is current.
-func (r *Restoration) readHistory(ctx context.Context, versions []*remoteVersion) (history []*remoteVersion, _ error) {
-	isSeen := map[versionIdentity]bool{}
-	var foreignCount int64
-	for _, version := range versions {
-		if version.isDeleteMarker {
-			continue
-		}
-		if err := retryRestoreStep(ctx, func() error { return r.Backup.readHeader(ctx, version) }); err != nil {
-			return nil, err
-		}
-		if version.origin == nil {
-			foreignCount++
-		} else if !isSeen[version.origin.versionIdentity] {
-			isSeen[version.origin.versionIdentity] = true
-			history = append(history, version)
-		}
-	}
-	r.addCount(&r.report.ForeignVersions, foreignCount)
-	slices.Reverse(history)
-	slices.SortStableFunc(history, func(a, b *remoteVersion) int { return compareOrigins(a.origin, b.origin) })
-	if versions[0].isDeleteMarker && len(history) > 0 && !r.SkipsDeleteMarkers {
-		history = append(history, versions[0])
-	}
-	return history, nil
-}
-
-// isRestoredPrefix reports whether present, which is newest first, is the beginning of history.
-func isRestoredPrefix(present, history []*remoteVersion) bool {
-	if len(present) > len(history) {
-		return false
-	}
-	for index, version := range present {
-		expected := history[len(present)-1-index]
-		if version.isDeleteMarker != expected.isDeleteMarker || !expected.isDeleteMarker && version.etag != expected.origin.etag {
-			return false
-		}
-	}
-	return true
-}
-
-// appendHistory gives each version its own attempts, so that a long history completes through a failing endpoint.
-func (r *Restoration) appendHistory(ctx context.Context, history, present []*remoteVersion) error {
-	if !isRestoredPrefix(present, history) {
-		return errOtherHistory
-	}
-	r.addCount(&r.report.PresentVersions, int64(len(present)))
-	for index := len(present); index < len(history); index++ {
-		version, isRepetition := history[index], false
-		err := retryRestoreStep(ctx, func() error {
-			if isRepetition { // The failed request may have taken effect.
-				present, err := r.Destination.listVersions(version.key, "", maxPageSize).takeVersions(ctx, version.key)
-				if err != nil {
-					return err
-				}
-				if !isRestoredPrefix(present, history) || len(present) < index {
-					return errOtherHistory
-				}
-				if len(present) > index {
-					return nil
-				}
-			}
-			isRepetition = true
-			return r.appendVersion(ctx, history, index)
-		})
-		if err != nil {
-			return err
-		}
-		if version.isDeleteMarker {
-			r.addCount(&r.report.DeleteMarkers, 1)
-		} else {
-			r.addCount(&r.report.Versions, 1)
-			r.addCount(&r.report.Bytes, version.size)
-		}
-	}
-	return nil
-}
-
-// appendVersion writes history[index] on the condition that its predecessor is current, so it never supersedes a client's write.
-func (r *Restoration) appendVersion(ctx context.Context, history []*remoteVersion, index int) error {
-	version, predecessorETag := history[index], ""
-	if index > 0 {
-		predecessorETag = history[index-1].origin.etag
-	}
-	if version.isDeleteMarker {
-		return r.Destination.putDeleteMarker(ctx, version.key, predecessorETag)
-	}
-	u, err := r.buildUpload(ctx, version)
-	if err == nil {
-		u.ifAbsent, u.ifMatch = index == 0, predecessorETag
-		_, err = r.Destination.putVersion(ctx, u)
-	}
-	return err
-}
-
-func (r *Restoration) buildUpload(ctx context.Context, version *remoteVersion) (_ *upload, err error) {
-	u := &upload{key: version.key, etag: version.origin.etag, header: http.Header{}}
-	for name, values := range version.header {
-		if name != originHeader && (strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(restoredHeaders, name)) {
-			u.header[name] = values
-		}
-	}
-	if _, formerOrigins := parseOrigin(version.header.Get(originHeader)); formerOrigins != "" {
-		u.header.Set(originHeader, formerOrigins)
-	}
-	u.sendContent = func(ctx context.Context, partNumber int, send sendFunc) error {
-		if partNumber > 0 {
-			return r.sendPart(ctx, version, partNumber, send)
-		}
-		digest, _ := parseETag(u.etag)
-		return r.Backup.readContent(ctx, version, 0, func(body io.Reader, size int64) error { return send(body, size, digest) })
-	}
-	u.tags, err = r.Backup.readTags(ctx, version)
-	return u, err
-}
-
-// sendPart passes a part through a temporary file, because its MD5 precedes it in the request.
-func (r *Restoration) sendPart(ctx context.Context, version *remoteVersion, partNumber int, send sendFunc) error {
-	file, err := os.CreateTemp("", "tristore-restore-")
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
-	hash := md5.New()
-	var size int64
-	err = r.Backup.readContent(ctx, version, partNumber, func(body io.Reader, _ int64) (err error) {
-		size, err = io.Copy(io.MultiWriter(file, hash), body)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return send(io.NewSectionReader(file, 0, size), size, hash.Sum(nil))
 }

@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -8,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -16,11 +16,8 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/jobs"
@@ -56,24 +53,6 @@ func parseETag(etag string) (digest []byte, partCount int) {
 	return digest, min(max(partCount, 0), 10_000)
 }
 
-// withHeader sets header and tags as they are. The SDK's fields would reformat Expires.
-func withHeader(header http.Header, tags url.Values) func(*s3.Options) {
-	return s3.WithAPIOptions(func(stack *middleware.Stack) error {
-		setHeader := func(ctx context.Context, input middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
-			request := input.Request.(*smithyhttp.Request)
-			maps.Copy(request.Header, header)
-			if len(tags) > 0 {
-				request.Header.Set("X-Amz-Tagging", strings.ReplaceAll(tags.Encode(), "+", "%20"))
-			}
-			return next.HandleBuild(ctx, input)
-		}
-		return stack.Build.Add(middleware.BuildMiddlewareFunc("SetHeader", setHeader), middleware.After)
-	})
-}
-
-// withUnsignedPayload lets a body stream. The signed Content-MD5 protects it.
-var withUnsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-
 // sendBody sends a request whose body is the argument of call.
 func sendBody(ctx context.Context, body io.Reader, size int64, call func(ctx context.Context, body io.Reader) error) error {
 	ctx, timer := startStallTimer(ctx)
@@ -98,6 +77,30 @@ func (b *RemoteBucket) getConditions(u *upload) (ifNoneMatch, ifMatch *string) {
 
 // putVersion returns the new version, without its header.
 func (b *RemoteBucket) putVersion(ctx context.Context, u *upload) (*remoteVersion, error) {
+	created, err := b.sendUpload(ctx, u)
+	if ifNoneMatch, ifMatch := b.getConditions(u); getRemoteError(err).status == http.StatusNotImplemented && cmp.Or(ifNoneMatch, ifMatch) != nil {
+		unconditional := *u
+		unconditional.ifAbsent, unconditional.ifMatch = false, ""
+		if created, err = b.sendUpload(ctx, &unconditional); err == nil { // Any header can cause a 501.
+			b.lacksConditions.Store(true)
+		}
+	}
+	if err == nil && !created.isDurable() {
+		err = fmt.Errorf("bucket %q: %w", *b.name, errUnversioned)
+	}
+	return created, err
+}
+
+// putRecord stores an empty object.
+func (b *RemoteBucket) putRecord(ctx context.Context, name string) (*remoteVersion, error) {
+	digest := md5.Sum(nil)
+	return b.sendUpload(ctx, &upload{
+		key: name, header: http.Header{"Content-Type": {defaultContentType}},
+		sendContent: func(_ context.Context, _ int, send sendFunc) error { return send(nil, 0, digest[:]) },
+	})
+}
+
+func (b *RemoteBucket) sendUpload(ctx context.Context, u *upload) (*remoteVersion, error) {
 	created := &remoteVersion{key: u.key, isLatest: true}
 	var err error
 	if _, partCount := parseETag(u.etag); partCount > 0 {
@@ -116,23 +119,22 @@ func (b *RemoteBucket) putVersion(ctx context.Context, u *upload) (*remoteVersio
 			})
 		})
 	}
-	if getRemoteError(err).status == http.StatusNotImplemented {
-		b.lacksConditions.Store(true)
-	}
-	if err == nil && !created.isDurable() {
-		err = fmt.Errorf("bucket %q: %w", *b.name, errUnversioned)
-	}
 	return created, err
 }
 
+// abortUpload leaves the parts to the endpoint's expiry of incomplete uploads if it fails.
+func (b *RemoteBucket) abortUpload(ctx context.Context, key string, uploadID *string) {
+	_, _ = callRemote(ctx, b.client.AbortMultipartUpload, &s3.AbortMultipartUploadInput{Bucket: b.name, Key: &key, UploadId: uploadID})
+}
+
 func (b *RemoteBucket) putParts(ctx context.Context, u *upload, created *remoteVersion) (err error) {
-	started, err := callRemote(ctx, b.client.CreateMultipartUpload, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &u.key}, withHeader(u.header, u.tags))
+	started, err := callRemote(ctx, b.client.CreateMultipartUpload, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &u.key}, withHeader(u.header, u.tags), withValidXML)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if err != nil { // If this fails too, the endpoint's expiry of incomplete uploads frees the parts.
-			_, _ = callRemote(ctx, b.client.AbortMultipartUpload, &s3.AbortMultipartUploadInput{Bucket: b.name, Key: &u.key, UploadId: started.UploadId})
+		if err != nil {
+			b.abortUpload(ctx, u.key, started.UploadId)
 		}
 	}()
 	expectedDigest, partCount := parseETag(u.etag)
@@ -156,7 +158,7 @@ func (b *RemoteBucket) putParts(ctx context.Context, u *upload, created *remoteV
 	const completionTimeout = 10 * stallTimeout // Amazon can take minutes.
 	completionContext, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
-	output, err := b.client.CompleteMultipartUpload(completionContext, input)
+	output, err := b.client.CompleteMultipartUpload(completionContext, input, withValidXML)
 	if err == nil {
 		created.versionID, created.etag = aws.ToString(output.VersionId), trimETag(output.ETag)
 	}

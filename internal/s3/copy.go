@@ -112,6 +112,7 @@ func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Met
 	case r.getHeader("X-Amz-Website-Redirect-Location") != "":
 		return metadata, errNotImplemented.withMessage("x-amz-website-redirect-location requires x-amz-metadata-directive: REPLACE.")
 	}
+	metadata.Headers = omitRestoredHeader(metadata.Headers) // The copy is a client's write.
 	switch {
 	case err != nil:
 	case r.replacesTags():

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replicator"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 // parseNewObject returns everything in header that is stored with a new object.
 func (r *request) parseNewObject(header http.Header) (object.Metadata, error) {
 	metadata, err := parseMetadata(header)
+	if header[replicator.RestoredHeader] != nil && !r.clusterMap.Supports(release.ExplicitOrigins) {
+		metadata.Headers = omitRestoredHeader(metadata.Headers)
+	}
 	if err == nil {
 		metadata.Tags, err = r.parseTaggingHeader(header)
 	}
@@ -39,7 +44,7 @@ func parseMetadata(header http.Header) (object.Metadata, error) {
 	var userBytes, totalBytes int
 	for name, values := range header {
 		isUserMetadata := hasPrefixFold(name, userMetadataPrefix)
-		if !isUserMetadata && !isStoredHeader(name) {
+		if !isUserMetadata && !isStoredHeader(name) && name != replicator.RestoredHeader {
 			continue
 		}
 		value := strings.Join(values, ",")
@@ -68,6 +73,10 @@ func parseMetadata(header http.Header) (object.Metadata, error) {
 	}
 	slices.SortFunc(metadata.Headers, func(left, right object.Header) int { return strings.Compare(left.Name, right.Name) })
 	return metadata, nil
+}
+
+func omitRestoredHeader(headers []object.Header) []object.Header {
+	return slices.DeleteFunc(slices.Clone(headers), func(header object.Header) bool { return header.Name == replicator.RestoredHeader })
 }
 
 func isStoredHeader(canonicalName string) bool {

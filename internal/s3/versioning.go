@@ -9,6 +9,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replicator"
 )
 
 var versioningStatuses = map[clusterpb.Versioning]string{
@@ -46,6 +48,9 @@ func (r *request) configureBucket(status int, description slog.Attr, modify func
 func (r *request) getBucketVersioning() error {
 	if err := r.confirmConfiguration(); err != nil {
 		return err
+	}
+	if r.clusterMap.Supports(release.ExplicitOrigins) {
+		r.setHeader(replicator.BucketIDHeader, strconv.FormatUint(r.bucket.Id, 16))
 	}
 	document := newXMLDocument("VersioningConfiguration", 0)
 	document.addOptionalText("Status", versioningStatuses[r.bucket.Versioning])

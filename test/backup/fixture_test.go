@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -221,6 +222,16 @@ func (f *fixture) waitForRecoveryPoint() adminapi.Job {
 	return f.waitForJob("replication", "the recovery point", func(job adminapi.Job) bool { return job.CompleteUntil.After(now) })
 }
 
+func (f *fixture) startVerification() {
+	require(adminapi.VerifyReplication.Call(f.ctx, f.admin, adminapi.BucketRequest{Bucket: source}))(f)
+}
+
+func (f *fixture) verify() adminapi.Job {
+	f.t.Helper()
+	f.startVerification()
+	return f.waitForJob("verification", "the verification", func(job adminapi.Job) bool { return job.Finished })
+}
+
 func (f *fixture) expectFinding(id string) {
 	f.t.Helper()
 	if findings := f.getStatus().Findings; !slices.ContainsFunc(findings, func(finding adminapi.Finding) bool { return finding.ID == id }) {
@@ -228,17 +239,21 @@ func (f *fixture) expectFinding(id string) {
 	}
 }
 
-// restoreInto reads and writes through the proxy.
-func (f *fixture) restoreInto(bucket string) replicator.RestoreReport {
-	f.t.Helper()
+// newRestoration reads and writes through the proxy.
+func (f *fixture) newRestoration(bucket string) *replicator.Restoration {
 	open := func(name string) *replicator.RemoteBucket {
 		return replicator.NewRemoteBucket(f.http, replicator.Endpoint{
 			URL: "http://" + proxyAddress, Region: f.Config.Region, AccessKey: f.RootKey.AccessKey, SecretKey: f.RootKey.SecretKey, Bucket: name,
 		})
 	}
-	restoration := &replicator.Restoration{Backup: open(target), Destination: open(bucket), Concurrency: 16, OnFailure: func(key string, err error) {
+	return &replicator.Restoration{Backup: open(target), Destination: open(bucket), Concurrency: 16, OnFailure: func(key string, err error) {
 		f.t.Logf("restore %q: %v", key, err)
 	}}
+}
+
+func (f *fixture) restoreInto(bucket string) replicator.RestoreReport {
+	f.t.Helper()
+	restoration := f.newRestoration(bucket)
 	require(0, restoration.Run(f.ctx))(f)
 	return restoration.Report()
 }
@@ -261,11 +276,12 @@ const deleteMarker = "delete marker"
 func (f *fixture) readHistories(bucket string, describe func(*s3.GetObjectOutput, []byte, []types.Tag) string) map[string][]string {
 	f.t.Helper()
 	histories := map[string][]string{}
-	page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket}))(f)
+	page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket, EncodingType: types.EncodingTypeUrl}))(f)
 	if *page.IsTruncated {
 		f.t.Fatalf("bucket %s has more than one page of versions", bucket)
 	}
 	for _, version := range slices.Backward(page.Versions) {
+		*version.Key = require(url.QueryUnescape(*version.Key))(f)
 		output := require(f.client.GetObject(f.ctx, &s3.GetObjectInput{Bucket: &bucket, Key: version.Key, VersionId: version.VersionId}))(f)
 		content := require(io.ReadAll(output.Body))(f)
 		output.Body.Close()
@@ -276,6 +292,7 @@ func (f *fixture) readHistories(bucket string, describe func(*s3.GetObjectOutput
 		histories[*version.Key] = append(histories[*version.Key], describe(output, content, tags))
 	}
 	for _, marker := range page.DeleteMarkers {
+		*marker.Key = require(url.QueryUnescape(*marker.Key))(f)
 		if *marker.IsLatest && len(histories[*marker.Key]) > 0 {
 			histories[*marker.Key] = append(histories[*marker.Key], deleteMarker)
 		}
@@ -289,7 +306,7 @@ func describeContent(_ *s3.GetObjectOutput, content []byte, _ []types.Tag) strin
 
 func describeVersion(output *s3.GetObjectOutput, content []byte, tags []types.Tag) string {
 	description := fmt.Sprintf("%.8x %s %v", sha256.Sum256(content), *output.ETag, output.Metadata)
-	for _, header := range []*string{output.ContentType, output.CacheControl, output.ContentEncoding, output.ContentDisposition, output.ExpiresString} {
+	for _, header := range []*string{output.ContentType, output.CacheControl, output.ContentEncoding, output.ContentDisposition, output.ContentLanguage, output.ExpiresString, output.WebsiteRedirectLocation} {
 		description += "|" + aws.ToString(header)
 	}
 	for _, tag := range tags {

@@ -18,7 +18,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/recovery"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // listPartitionKeys returns keys that belong to one follower.
@@ -118,6 +117,9 @@ func (f *fixture) checkLateDeleteMarker(newContent string, restoreDelay time.Dur
 	f.interceptor.Store(nil)
 	time.Sleep(restoreDelay)
 	f.expectContents(f.restore(), map[string][]string{"key": {"1", newContent}})
+	if history := f.readHistories(target, describeContent)["key"]; restoreDelay > 0 && history[len(history)-1] != newContent {
+		f.t.Errorf("the target has %q, expected %q last", history, newContent)
+	}
 }
 
 // recheckTimeout covers the first recheck of a key, which waits for a round of the retries of failures.
@@ -140,9 +142,7 @@ func TestLateDeleteMarkerHidesNoNewVersion(t *testing.T) {
 }
 
 func TestLateDeleteMarkerHidesNoNewVersionWithSameETag(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["1" "1" "delete marker"\]\]`})
-	t.Run("replication", func(t *testing.T) { runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1", 0) }) })
+	runWithCluster(t, func(f *fixture) { f.checkLateDeleteMarker("1", 0) })
 }
 
 // revertTagsWithLateRequest lets the target apply a change of tags after a later one.
@@ -161,13 +161,9 @@ func (f *fixture) revertTagsWithLateRequest() {
 }
 
 func TestLateRequestRevertsNoTags(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has .*state=old"\], expected .*state=new`})
-	t.Run("replication", func(t *testing.T) {
-		runWithCluster(t, func(f *fixture) {
-			f.revertTagsWithLateRequest()
-			f.expectEqualToSource(f.restore())
-		})
+	runWithCluster(t, func(f *fixture) {
+		f.revertTagsWithLateRequest()
+		f.expectEqualToSource(f.restore())
 	})
 }
 

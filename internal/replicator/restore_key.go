@@ -1,0 +1,375 @@
+package replicator
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+)
+
+var (
+	errOtherHistory = conflictError{errors.New("the destination has a write of this key that no restore of this backup has made, so nothing was added")}
+	errLacksOlder   = errors.New("the destination has later versions of this key and lacks older ones, which cannot be inserted below them")
+	errAlteredCopy  = errors.New("the backup has altered the headers of a version, which was restored with those that are left")
+)
+
+// conflictError leaves a key to the destination's clients.
+type conflictError struct{ error }
+
+func isRestoreConflict(err error) bool {
+	_, isConflict := errors.AsType[conflictError](err)
+	return isConflict
+}
+
+// keyRestoration appends the history of one key to the destination.
+type keyRestoration struct {
+	*Restoration
+	history *backupHistory
+	// steps has the best copy of each version, oldest first, and then the delete marker if the key is deleted.
+	steps []*remoteVersion
+	// top is the destination's current version or delete marker, or nil. nextStep follows its step.
+	top      *remoteVersion
+	nextStep int
+	// stepsByID has the destination's versions whose step is known.
+	stepsByID map[string]int
+	// hasOriginals means that the destination has source versions themselves.
+	hasOriginals bool
+	// versionErr is that of the first version that is missing or inexact.
+	versionErr error
+}
+
+// run continues after a version that cannot be restored, so that the later ones are, and returns its error at the end.
+func (k *keyRestoration) run(ctx context.Context) error {
+	if err := k.planSteps(ctx); err != nil || len(k.steps) == 0 {
+		return cmp.Or(err, k.versionErr)
+	}
+	key := k.history.key
+	if k.Destination.traits.Load().bucketID == 0 && isIrregularKey(strings.TrimSuffix(key, "/")) {
+		if err := retryRestoreStep(ctx, func() error { return k.Destination.probeName(ctx, key) }); err != nil {
+			return err
+		}
+	}
+	var presentCount int
+	err := retryRestoreStep(ctx, func() error {
+		present, err := k.listPresent(ctx)
+		if presentCount = len(present); err != nil {
+			return err
+		}
+		return k.matchPresent(present)
+	})
+	if err != nil {
+		return err
+	}
+	k.addCount(&k.report.PresentVersions, int64(presentCount))
+	if presentCount < k.nextStep {
+		k.versionErr = fmt.Errorf("%w; delete its versions there, and restore it again", errLacksOlder)
+	}
+	for index := k.nextStep; index < len(k.steps); index++ {
+		if err := k.restoreStep(ctx, index); err != nil {
+			return err
+		}
+	}
+	return k.versionErr
+}
+
+func (k *keyRestoration) planSteps(ctx context.Context) error {
+	h := k.history
+	var foreignCount int64
+	for _, version := range h.listVersions() {
+		if version.isDeleteMarker {
+			continue
+		}
+		readHeader := func() error { return k.Backup.readHeader(ctx, version) }
+		if err := retryRestoreStep(ctx, readHeader); err != nil {
+			if k.Backup.checkVersioning(ctx) != nil {
+				return err
+			}
+			if err = readHeader(); err != nil {
+				k.versionErr = cmp.Or(k.versionErr, fmt.Errorf("version %s of the backup: %w", version.versionID, err))
+				continue
+			}
+		}
+		if version.origin == nil {
+			foreignCount++
+		} else if version.key != h.key || !h.isCopy(version) {
+			k.noteMovedCopy(version, h.isCopy(version))
+		}
+	}
+	k.addCount(&k.report.ForeignVersions, foreignCount)
+	if err := retryRestoreStep(ctx, func() error { return k.dropCopiesOfSlashKey(ctx) }); err != nil {
+		return err
+	}
+	h.indexCopies()
+	k.steps = h.sortBestCopies()
+	for _, copied := range k.steps {
+		k.checkHeaders(copied)
+	}
+	if h.isDeleted() && !k.SkipsDeleteMarkers {
+		k.steps = append(k.steps, &remoteVersion{isDeleteMarker: true})
+	}
+	return nil
+}
+
+func (k *keyRestoration) checkHeaders(copied *remoteVersion) {
+	if _, isExact := copied.decodeHeaders(); !isExact {
+		k.versionErr = cmp.Or(k.versionErr, errAlteredCopy)
+	}
+}
+
+// dropCopiesOfSlashKey ignores the copies without a key digest that belong to "/" plus the key, which MinIO takes for the key
+// itself. The alias of that key identifies them.
+func (k *keyRestoration) dropCopiesOfSlashKey(ctx context.Context) error {
+	isAmbiguous := func(version *remoteVersion) bool { return version.origin != nil && !version.origin.isExplicit() }
+	if !k.hasSlashAliases || !slices.ContainsFunc(k.history.direct, isAmbiguous) {
+		return nil
+	}
+	other, err := k.Backup.readHistory(ctx, "/"+k.history.key)
+	if err != nil {
+		return err
+	}
+	for _, aliased := range other.aliased {
+		if aliased.isDeleteMarker {
+			continue
+		}
+		if err := k.Backup.readHeader(ctx, aliased); err != nil {
+			return err
+		}
+		for _, version := range k.history.direct {
+			if isAmbiguous(version) && aliased.origin != nil && version.origin.versionIdentity == aliased.origin.versionIdentity {
+				version.origin = nil
+			}
+		}
+	}
+	return nil
+}
+
+// listPresent returns the destination's versions of the key, newest first. It reads the headers of those with an unknown step.
+func (k *keyRestoration) listPresent(ctx context.Context) ([]*remoteVersion, error) {
+	present, err := k.Destination.listVersions(k.history.key, "", keyPageSize).takeVersions(ctx, k.history.key)
+	searchStart := 0
+	for _, version := range slices.Backward(present) {
+		if _, isKnown := k.stepsByID[version.versionID]; isKnown || version.isDeleteMarker {
+			continue
+		}
+		if err := k.Destination.readHeader(ctx, version); err != nil {
+			return nil, err
+		}
+		for offset := range k.steps {
+			index := (searchStart + offset) % len(k.steps)
+			if source := k.steps[index].origin; source != nil && (version.isOriginalOf(source) || version.isRestoredFrom(source)) {
+				k.stepsByID[version.versionID], searchStart = index, index+1
+				k.hasOriginals = k.hasOriginals || version.isOriginalOf(source)
+				break
+			}
+		}
+	}
+	return present, err
+}
+
+// matchPresent sets top and nextStep, if present has only steps in their order. Only a restoration may have omitted some.
+func (k *keyRestoration) matchPresent(present []*remoteVersion) error {
+	nextStep := 0
+	for _, version := range slices.Backward(present) {
+		index, isKnown := k.stepsByID[version.versionID]
+		if version.isDeleteMarker {
+			index, isKnown = nextStep, nextStep < len(k.steps) && k.steps[nextStep].isDeleteMarker
+		}
+		if !isKnown || index < nextStep {
+			return errOtherHistory
+		}
+		nextStep = index + 1
+	}
+	if nextStep > len(present) && k.hasOriginals {
+		return conflictError{errLacksOlder}
+	}
+	if k.top, k.nextStep = nil, nextStep; len(present) > 0 {
+		k.top = present[0]
+	}
+	return nil
+}
+
+// restoreStep tries each copy of a version. It skips the version only if the fault is its own: the newest one can be read, and it still cannot.
+func (k *keyRestoration) restoreStep(ctx context.Context, index int) error {
+	candidates := []*remoteVersion{k.steps[index]}
+	if !candidates[0].isDeleteMarker {
+		candidates = k.history.copies[candidates[0].origin.versionIdentity]
+	}
+	var err error
+	write := &stepWrite{keyRestoration: k, index: index}
+	for _, write.copied = range candidates {
+		if err = retryRestoreStep(ctx, func() error { return write.attempt(ctx) }); !isFaultOfCopy(err) {
+			break
+		}
+	}
+	if isFaultOfCopy(err) && k.isNewestReadable(ctx, index) {
+		if err = write.attempt(ctx); isFaultOfCopy(err) {
+			k.versionErr = cmp.Or(k.versionErr, fmt.Errorf("skipped version %s of the backup: %w", write.copied.versionID, err))
+			return nil
+		}
+	}
+	switch {
+	case getRemoteError(err).code == "InvalidObjectState":
+		return fmt.Errorf("version %s is in an archive class; make it readable with the backup's RestoreObject first: %w", write.copied.versionID, err)
+	case err != nil:
+		return err
+	case write.copied.isDeleteMarker:
+		k.addCount(&k.report.DeleteMarkers, 1)
+		return nil
+	}
+	k.checkHeaders(write.copied)
+	k.addCount(&k.report.Versions, 1)
+	k.addCount(&k.report.Bytes, write.copied.size)
+	return nil
+}
+
+func isFaultOfCopy(err error) bool {
+	code := getRemoteError(err).code
+	return errors.Is(err, errUnreadableCopy) && code != "InvalidObjectState" || errors.Is(err, errWrongETag) || code == "BadDigest" || slices.Contains(rejectionCodes, code)
+}
+
+// isNewestReadable is false if the step with index is the newest version.
+func (k *keyRestoration) isNewestReadable(ctx context.Context, index int) bool {
+	newest := k.history.getNewestCopy()
+	return newest != k.steps[index] && k.Backup.readContent(ctx, newest, 0, func(io.Reader, int64) error { return nil }) == nil
+}
+
+// stepWrite is the attempts at one step.
+type stepWrite struct {
+	*keyRestoration
+	index  int
+	copied *remoteVersion
+	// isSent means that an attempt may have taken effect. created is its result, if that is known.
+	isSent  bool
+	created *remoteVersion
+}
+
+// attempt writes on the condition that top is current. That condition also holds after a client's deletion or its upload of
+// the same bytes, so attempt then checks the position of the new version.
+func (w *stepWrite) attempt(ctx context.Context) (err error) {
+	if w.isSent {
+		if err := w.resolve(ctx); err != nil || w.nextStep > w.index {
+			return err
+		}
+	}
+	key, topETag := w.history.key, ""
+	if w.top != nil {
+		topETag = w.top.etag
+	}
+	var created *remoteVersion
+	if w.isSent = true; w.copied.isDeleteMarker {
+		created, err = w.Destination.putDeleteMarker(ctx, key, topETag)
+	} else {
+		var u *upload
+		if u, err = w.buildUpload(ctx); err == nil {
+			u.ifAbsent, u.ifMatch = w.top == nil, topETag
+			created, err = w.Destination.putVersion(ctx, u)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	w.created, created.versionID = created, cmp.Or(created.versionID, "null")
+	if !created.isDeleteMarker {
+		w.stepsByID[created.versionID] = w.index
+	}
+	var newest []*remoteVersion
+	for listing := w.Destination.listVersions(key, "", 2); len(newest) < 2; {
+		version, exists, err := listing.peekAt(ctx, len(newest))
+		if err != nil {
+			return err
+		}
+		if !exists || version.key != key {
+			break
+		}
+		newest = append(newest, version)
+	}
+	// MinIO does not list a key below the name of an object.
+	if len(newest) == 0 && w.Destination.traits.Load().hidesNestedKeys || len(newest) > 0 && newest[0].versionID == created.versionID && w.followsTop(newest, 0) {
+		w.top, w.nextStep = created, w.index+1
+		return nil
+	}
+	if err := w.resolve(ctx); err != nil || w.nextStep > w.index {
+		return err
+	}
+	return errOtherHistory
+}
+
+func (w *stepWrite) followsTop(present []*remoteVersion, position int) bool {
+	if position+1 == len(present) {
+		return w.top == nil
+	}
+	return w.top != nil && present[position+1].versionID == w.top.versionID
+}
+
+// resolve finds out what an attempt has written, and deletes that version again if it supersedes a write that came between.
+func (w *stepWrite) resolve(ctx context.Context) error {
+	present, err := w.listPresent(ctx)
+	if err != nil {
+		return err
+	}
+	position := slices.IndexFunc(present, func(version *remoteVersion) bool {
+		if w.created != nil {
+			return version.versionID == w.created.versionID
+		}
+		index, isKnown := w.stepsByID[version.versionID]
+		return isKnown && index == w.index
+	})
+	if position >= 0 && !w.followsTop(present, position) && !isNullVersionID(present[position].versionID) {
+		if err := w.Destination.deleteVersion(ctx, present[position]); err != nil {
+			return fmt.Errorf("version %s supersedes a client's write, and must be deleted: %w", present[position].versionID, err)
+		}
+		present = slices.Delete(present, position, position+1)
+	}
+	formerStep := w.nextStep
+	if err := w.matchPresent(present); err != nil || w.nextStep < formerStep { // A client has deleted a restored version.
+		return cmp.Or[error](err, errOtherHistory)
+	}
+	return nil
+}
+
+func (w *stepWrite) buildUpload(ctx context.Context) (_ *upload, err error) {
+	copied := w.copied
+	header, _ := copied.decodeHeaders()
+	u := &upload{key: w.history.key, etag: copied.origin.etag, header: header}
+	restoredFrom{copied.origin, w.index == len(w.steps)-1}.addHeader(header, u.key, w.Destination.traits.Load())
+	u.sendContent = func(ctx context.Context, partNumber int, send sendFunc) error {
+		if partNumber > 0 {
+			return w.sendPart(ctx, copied, partNumber, send)
+		}
+		digest, _ := parseETag(u.etag)
+		return w.Backup.readContent(ctx, copied, 0, func(body io.Reader, size int64) error { return send(body, size, digest) })
+	}
+	if u.tags, err = w.Backup.readTags(ctx, copied); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreadableCopy, err)
+	}
+	return u, nil
+}
+
+// sendPart passes a part through a temporary file, because its MD5 precedes it in the request.
+func (r *Restoration) sendPart(ctx context.Context, version *remoteVersion, partNumber int, send sendFunc) error {
+	file, err := os.CreateTemp("", "tristore-restore-")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	hash := md5.New()
+	var size int64
+	err = r.Backup.readContent(ctx, version, partNumber, func(body io.Reader, _ int64) (err error) {
+		size, err = io.Copy(io.MultiWriter(file, hash), body)
+		return err
+	})
+	// MinIO takes a part for a byte range, and an empty one for an invalid range. The ETag confirms that it is empty.
+	if _, partCount := parseETag(version.origin.etag); err != nil && (partNumber < partCount || getRemoteError(err).status != http.StatusRequestedRangeNotSatisfiable) {
+		return err
+	}
+	return send(io.NewSectionReader(file, 0, size), size, hash.Sum(nil))
+}

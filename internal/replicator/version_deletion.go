@@ -1,0 +1,102 @@
+package replicator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/object"
+)
+
+// dueDeletion is what the feed proves about one deletion.
+type dueDeletion struct {
+	// versionID is that of the version which the event has permanently deleted, if such deletions are replicated.
+	versionID string
+	// isProved means that the deletion of versionID has stood for the delay.
+	isProved bool
+	// lastNullMs is the latest date of the null versions that a deletion with their ID covers.
+	lastNullMs int64
+	// removesMarkers permits the removal of the key's delete markers once no version is left.
+	removesMarkers bool
+	// keyDeletedUntil, unless zero, means that the key has been deleted for the delay, and had no upload from then until this time.
+	keyDeletedUntil time.Time
+	// mayBeSent and markerMayBeSent mean that an earlier run of the task may have sent the request, whose outcome is unknown.
+	mayBeSent, markerMayBeSent bool
+}
+
+// hasStoodForDelay reports whether the destination's deletion delay has passed between two cluster times.
+func (w *worker) hasStoodForDelay(start, now time.Time) bool {
+	return w.Source.Map().Header.ClockHistory.HasElapsed(start, now, w.getDeletionDelay())
+}
+
+func (w *worker) getDeletionDelay() time.Duration {
+	return cluster.Duration(w.destination.DeletionDelayMs)
+}
+
+// includesVersion is false for the versions that a deleter leaves to the followers, so that their failures delay no deletion.
+func (w *keyWork) includesVersion(versionID string) bool {
+	return len(w.deletions) == 0 || w.verifies || slices.ContainsFunc(w.deletions, func(due dueDeletion) bool { return due.versionID == versionID })
+}
+
+// coversCopy reports whether version is a copy of the version that due has deleted. Once a version was restored from
+// a copy, only the deletion of that version covers the copy.
+func (c *comparison) coversCopy(due dueDeletion, version *remoteVersion) bool {
+	if due.versionID == "" || !c.backup.isCopy(version) {
+		return false
+	}
+	source := version.origin.versionIdentity
+	if c.backup.hasRecord(formatRestoredRecord(source, "")) {
+		return c.backup.hasRecord(formatRestoredRecord(source, due.versionID))
+	}
+	return source.bucketID == c.bucket.Id && source.versionID == due.versionID && (due.versionID != object.NullVersionID || source.modifiedMs <= due.lastNullMs)
+}
+
+func (c *comparison) doubtResumedDeletions() {
+	for index := range c.work.deletions {
+		due := &c.work.deletions[index]
+		if due.markerMayBeSent {
+			c.work.doubtfulMarkerCount++
+		}
+		for _, version := range c.backup.listVersions() {
+			if due.mayBeSent && c.coversCopy(*due, version) {
+				c.work.doubtfulIDs = append(c.work.doubtfulIDs, version.versionID)
+			}
+		}
+		due.mayBeSent, due.markerMayBeSent = false, false
+	}
+}
+
+// deleteVersions applies the permanent deletions that still hold, and returns errChanged after one. It removes delete markers
+// and records once nothing else is left of the key.
+func (c *comparison) deleteVersions(ctx context.Context) error {
+	if len(c.work.deletions) == 0 || !c.destination.ReplicatesVersionDeletions {
+		return nil
+	}
+	versions := c.backup.listVersions()
+	if len(c.source) == 0 && !slices.ContainsFunc(versions, func(version *remoteVersion) bool { return !version.isDeleteMarker }) &&
+		slices.ContainsFunc(c.work.deletions, func(due dueDeletion) bool { return due.removesMarkers }) {
+		versions = append(versions, c.backup.records...)
+	} else {
+		versions = slices.DeleteFunc(versions, func(version *remoteVersion) bool {
+			return !slices.ContainsFunc(c.work.deletions, func(due dueDeletion) bool { return due.isProved && c.coversCopy(due, version) }) ||
+				c.isListed[version.origin.versionIdentity]
+		})
+	}
+	var result error
+	for _, version := range versions {
+		err := c.target.deleteVersion(ctx, version)
+		switch {
+		case err == nil:
+			c.task.AddCount("deleted_versions", 1)
+			result = errChanged
+		case getRemoteError(err).status/100 == 4 && !isConflict(err): // A locked version delays no other.
+			c.versionErr = cmp.Or(c.versionErr, err)
+		default:
+			c.doubtVersion(version, err)
+			return err
+		}
+	}
+	return result
+}

@@ -1,0 +1,130 @@
+package backup_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+)
+
+func TestUndoneDeletionOfUnversionedObjectDeletesNoCopy(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const delay = 20 * time.Second
+		f.addDestination(delay, true)
+		f.startReplication(withMarkers)
+		f.waitForRecoveryPoint()
+		for _, content := range []string{"original", "edited"} {
+			f.putKeys([]string{"undone", "deleted"}, content)
+			time.Sleep(3 * time.Second)
+		}
+		deletionTime := time.Now()
+		time.Sleep(time.Second)
+		f.deleteObject(source, "undone", nil)
+		f.deleteObject(source, "deleted", nil)
+		f.undelete("undone", deletionTime)
+		f.putObject(source, "deleted", "new")
+		time.Sleep(delay + 25*time.Second)
+		f.expectContents(target, map[string][]string{"undone": {"original", "edited", "edited"}, "deleted": {"new"}})
+	})
+}
+
+func TestSecondDeletionHasItsOwnDelay(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const delay = 60 * time.Second
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		versionID := f.putObject(source, "undeleted", "1")
+		f.putKeys([]string{"marked again", "uploaded again"}, "1")
+		olderID, newerID := f.putObject(source, "two versions", "1"), f.putObject(source, "two versions", "2")
+		f.startVersionedReplication(delay, true, withMarkers)
+		firstTime := time.Now()
+		time.Sleep(time.Second)
+		f.deleteObject(source, "undeleted", versionID)
+		f.deleteObject(source, "marked again", f.deleteObject(source, "marked again", nil))
+		f.deleteObject(source, "uploaded again", nil)
+		f.deleteObject(source, "two versions", newerID)
+		f.undelete("undeleted", firstTime)
+		uploadID := f.putObject(source, "uploaded again", "2")
+
+		time.Sleep(time.Until(firstTime.Add(delay - 5*time.Second)))
+		f.deleteObject(source, "undeleted", versionID)
+		f.deleteObject(source, "marked again", nil)
+		f.deleteObject(source, "uploaded again", uploadID)
+		f.deleteObject(source, "two versions", olderID)
+		time.Sleep(25 * time.Second)
+		f.startVerification()
+		time.Sleep(10 * time.Second)
+		f.expectContents(target, map[string][]string{"undeleted": {"1"}, "marked again": {"1"}, "uploaded again": {"1", "2"}, "two versions": {"1"}})
+		time.Sleep(delay - 15*time.Second)
+		f.expectContents(f.restore(), map[string][]string{"marked again": {"1", deleteMarker}, "uploaded again": {"1", deleteMarker}})
+	})
+}
+
+func TestStepOfTimeEndsNoDeletionDelay(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		versionID := f.putObject(source, "purged", "1")
+		f.putObject(source, "marked", "1")
+		f.startVersionedReplication(10*time.Minute, true, withMarkers)
+		f.deleteObject(source, "purged", versionID)
+		f.deleteObject(source, "marked", nil)
+		f.stepClusterTime(14 * time.Minute)
+		f.startVerification()
+		time.Sleep(30 * time.Second)
+		f.expectContents(target, map[string][]string{"purged": {"1"}, "marked": {"1"}})
+	})
+}
+
+func TestNullDeleteMarkerDeletesCopiesOfNullVersion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putKeys([]string{"current", "noncurrent", "overwritten", "undone"}, "null")
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putKeys([]string{"noncurrent", "overwritten"}, "named")
+		f.startVersionedReplication(10*time.Second, true, withoutMarkers)
+		f.setVersioning(source, types.BucketVersioningStatusSuspended)
+		deletionTime := time.Now()
+		time.Sleep(time.Second)
+		for _, key := range []string{"current", "noncurrent", "undone"} {
+			f.deleteObject(source, key, nil)
+		}
+		f.putObject(source, "overwritten", "new")
+		f.undelete("undone", deletionTime)
+		time.Sleep(35 * time.Second)
+		histories := f.readHistories(target, describeContent)
+		if len(histories["current"]) != 0 || len(histories["noncurrent"]) != 1 || len(histories["overwritten"]) != 3 || len(histories["undone"]) != 2 {
+			f.t.Errorf("the target has %q, expected only the copies of the two deleted null versions to be gone", histories)
+		}
+	})
+}
+
+func TestRefusedKeyDelaysNoOtherDeletion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		keys := f.listPartitionKeys(3)
+		uncopiedKey, lockedKey := keys[0], keys[1]
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putKeys(keys, "1")
+		versions := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: new(source)}))(f).Versions
+		f.startVersionedReplication(0, true, withoutMarkers)
+		f.failRequests(http.StatusForbidden, func(r *http.Request) bool {
+			key, _ := parseTargetKey(r)
+			return key == uncopiedKey && r.Method == http.MethodPut || key == lockedKey && r.Method == http.MethodDelete
+		})
+		f.putObject(source, uncopiedKey, "2")
+		for _, key := range keys {
+			for _, version := range versions {
+				if *version.Key == key {
+					f.deleteObject(source, key, version.VersionId)
+					time.Sleep(12 * time.Second)
+				}
+			}
+		}
+		f.waitForJob("deletions", "two deletions and a failure", func(job adminapi.Job) bool {
+			return job.Counts["deleted_versions"] == 2 && len(job.Failures) == 1 && job.Failures[lockedKey] != ""
+		})
+		f.interceptor.Store(nil)
+		f.waitForJob("deletions", "the retry", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] == 3 && len(job.Failures) == 0 })
+	})
+}

@@ -1,0 +1,243 @@
+package backup_test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/object"
+)
+
+// startVersionedReplication returns once the replication follows the feed.
+func (f *fixture) startVersionedReplication(delay time.Duration, replicatesVersionDeletions bool, markerStatus types.DeleteMarkerReplicationStatus) {
+	f.setVersioning(source, types.BucketVersioningStatusEnabled)
+	f.addDestination(delay, replicatesVersionDeletions)
+	f.startReplication(markerStatus)
+	f.waitForRecoveryPoint()
+}
+
+func (f *fixture) expectNoFailure() {
+	f.t.Helper()
+	if job := f.waitForRecoveryPoint(); len(job.Failures) > 0 {
+		f.t.Errorf("the failures are %v, expected none", job.Failures)
+	}
+}
+
+func TestKeysThatTargetTakesForPathsAreRestored(t *testing.T) {
+	for name, foreign := range map[string]foreignTarget{"refusing": {treatsKeysAsPaths: true}, "cleaning": {cleansPaths: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				f.useForeignTarget(foreign)
+				f.startVersionedReplication(0, false, withMarkers)
+				for _, keys := range [][]string{
+					{"photo", "file", "directory/old", "both", "both/key"},
+					{"/photo", "a//b", "a/b", "../up", "end/", "file/below", "file/far/below", "directory", ".tristore-keys/e1k6ut3f-"},
+				} {
+					for _, key := range keys {
+						f.putObject(source, key, "1 of "+key)
+						f.putObject(source, key, "2 of "+key)
+					}
+					time.Sleep(3 * time.Second)
+				}
+				f.deleteObject(source, "a//b", nil)
+				f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+				f.expectNoFailure()
+				f.expectEqualToSource(f.restore())
+				if job := f.verify(); job.Counts["copied_versions"] != 0 {
+					f.t.Errorf("the verification counted %v, expected no copy", job.Counts)
+				}
+			})
+		})
+	}
+}
+
+func TestCopyUnderAnotherKeyFailsRestorationUntilVerification(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if _, isTarget := parseTargetKey(r); isTarget {
+				r.URL.Path = strings.ToLower(r.URL.Path)
+				signAgain(r, f.newSigner(), time.Now())
+			}
+			next.ServeHTTP(w, r)
+		})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "Photo", "upper")
+		f.waitForRecoveryPoint()
+		f.createBucket("early")
+		if report := f.restoreInto("early"); report.Failures != 1 || report.Versions != 0 {
+			f.t.Errorf("the restoration reported %+v, expected a failure and no version", report)
+		}
+		f.putObject(source, "photo", "lower")
+		f.waitForRecoveryPoint()
+		f.verify()
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+// putFormerCopy writes a copy of a source version as release 0.5.0 did.
+func (f *fixture) putFormerCopy(name, key, versionID, content string, number int) {
+	version := require(f.Node(0).Store.Get(f.ctx, object.Address{BucketID: f.BucketID, Key: key, VersionID: versionID}))(f)
+	origin := fmt.Sprintf("%x 0 %d %s %d %s", f.BucketID, number, versionID, version.Modified.UnixMilli(), version.ETag)
+	f.putWithHeader(target, name, content, http.Header{"X-Amz-Meta-Tristore-Origin": {origin}, "Content-Type": {version.Metadata.ContentType}})
+}
+
+func TestBackupOfFormerReleaseIsRestoredAndVerified(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		for _, content := range []string{"original", "edited", "original"} {
+			f.putObject(source, "late", content)
+			if content == "original" {
+				f.putFormerCopy("late", "late", "null", content, 0)
+			}
+		}
+		f.putWithHeader(target, "late", "edited", http.Header{"X-Amz-Meta-Tristore-Origin": {fmt.Sprintf("%x 0 0 null 5 %x", f.BucketID, md5.Sum([]byte("edited")))}})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		for number, key := range []string{"key", "key", "photo", "/photo"} {
+			content := fmt.Sprint(number)
+			f.putFormerCopy(strings.TrimLeft(key, "/"), key, *f.putObject(source, key, content), content, number+1)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2", "3"}, "late": {"original", "original", "edited"}})
+
+		f.startVersionedReplication(0, false, withoutMarkers)
+		if job := findJob(f.getStatus(), "verification"); job.Counts["copied_versions"] != 2 || job.Counts["damaged_versions"] != 0 {
+			f.t.Errorf("the verification counted %v, expected new copies only of the keys late and /photo", job.Counts)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2"}, "/photo": {"3"}, "late": {"original", "edited", "original"}})
+	})
+}
+
+func TestLateCopyOfUnversionedObjectDoesNotBecomeCurrent(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.addDestination(0, false)
+		f.startReplication(withoutMarkers)
+		f.putObject(source, "key", "original")
+		f.waitForRecoveryPoint()
+		lateRequests := f.delayRequests(http.MethodPut)
+		f.putObject(source, "key", "edited")
+		sendLateRequest := <-lateRequests
+		f.putObject(source, "key", "last")
+		time.Sleep(time.Second)
+		f.interceptor.Store(nil)
+		f.waitForRecoveryPoint()
+		f.deleteObject(target, "key", nil) // The late request's If-None-Match holds again.
+		sendLateRequest()
+		f.verify()
+		for _, bucket := range []string{f.restore(), target} {
+			if history := f.readHistories(bucket, describeContent)["key"]; history[len(history)-1] != "last" || !slices.Contains(history, "edited") {
+				f.t.Errorf("bucket %s has %q, expected the late copy, and the source's object last", bucket, history)
+			}
+		}
+	})
+}
+
+func TestTwoWayReplicationKeepsDeletionsAndWrites(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(20*time.Second, false, withMarkers)
+		reverse := buildReplication(withMarkers)
+		reverse.Rules[0].Destination.Bucket = new("arn:aws:s3:::" + source)
+		require(0, f.putReplication(target, reverse))(f)
+		f.putObject(source, "deleted", "1")
+		f.deleteObject(source, "deleted", nil)
+		f.putObject(source, "deleted at the target", "1")
+		f.putObject(source, "edited", "1")
+		time.Sleep(15 * time.Second)
+		f.deleteObject(target, "deleted at the target", nil)
+		f.putObject(target, "edited", "2")
+		f.startVerification()
+		time.Sleep(45 * time.Second)
+		for _, bucket := range []string{source, target} {
+			f.expectContents(bucket, map[string][]string{"deleted": {"1", deleteMarker}, "deleted at the target": {"1", deleteMarker}, "edited": {"1", "2"}})
+		}
+		for _, job := range f.getStatus().Jobs {
+			if len(job.Failures) > 0 {
+				f.t.Errorf("job %s of bucket %s has the failures %v, expected none", job.Kind, job.Bucket, job.Failures)
+			}
+		}
+	})
+}
+
+// fragileHeaders are refused, encoded or dropped by some targets.
+var fragileHeaders = []http.Header{
+	{"X-Amz-Meta-City": {"Zürich"}},
+	{"X-Amz-Meta-Caption": {strings.Repeat("ж", 400)}},
+	{"X-Amz-Meta-Word": {"=?UTF-8?B?WsO8cmljaA==?="}},
+	{"X-Amz-Meta-Edges": {"\u00a0text\u3000"}, "X-Amz-Meta-Empty": {""}},
+	{"Content-Disposition": {"attachment; filename=\"Screenshot at 9.41.00\u202fAM.png\""}},
+	{"X-Amz-Website-Redirect-Location": {"/other"}, "Expires": {"0"}},
+	{"Content-Language": {"de"}},
+	{"X-Amz-Meta-Tristore-Headers": {"not base64"}},
+}
+
+func (f *fixture) putEmptyLastPart(key string) {
+	upload := require(f.client.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: new(source), Key: &key}))(f)
+	completed := &types.CompletedMultipartUpload{}
+	for index, size := range []int{5 << 20, 0} {
+		number := new(int32(1 + index))
+		part := require(f.client.UploadPart(f.ctx, &s3.UploadPartInput{Bucket: new(source), Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(make([]byte, size))}))(f)
+		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	require(f.client.CompleteMultipartUpload(f.ctx, &s3.CompleteMultipartUploadInput{Bucket: new(source), Key: &key, UploadId: upload.UploadId, MultipartUpload: completed}))(f)
+}
+
+func TestHeadersAndPartsSurviveForeignTarget(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{isStrict: true, encodesMetadata: true, dropsHeaders: true})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for index, header := range fragileHeaders {
+			f.putWithHeader(source, fmt.Sprint(index), "content", header)
+		}
+		f.putEmptyLastPart("video")
+		f.expectNoFailure()
+		f.expectEqualToSource(f.restore())
+
+		f.putWithHeader(source, "dropped", "content", http.Header{"X-Amz-Meta-Dropped": {"value"}})
+		f.waitForRecoveryPoint()
+		f.createBucket("inexact")
+		if report := f.restoreInto("inexact"); report.Failures != 1 || report.Versions != int64(len(fragileHeaders))+2 {
+			f.t.Errorf("the restoration reported %+v, expected every version and one failure", report)
+		}
+		if job := f.verify(); job.Counts["copied_versions"] != 1 {
+			f.t.Errorf("the verification counted %v, expected one copy", job.Counts)
+		}
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestMultipartKeyThatXMLCannotCarryIsRestored(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const key = "control\x01"
+		f.startVersionedReplication(0, false, withoutMarkers)
+		_, started := f.sendRequest(http.MethodPost, source, key, "uploads=", "", nil)
+		query := "uploadId=" + regexp.MustCompile(`<UploadId>(.*?)<`).FindStringSubmatch(started)[1]
+		header, _ := f.sendRequest(http.MethodPut, source, key, query+"&partNumber=1", "content", nil)
+		f.sendRequest(http.MethodPost, source, key, query,
+			"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+header.Get("ETag")+"</ETag></Part></CompleteMultipartUpload>", nil)
+		f.expectNoFailure()
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestPrefixRuleSendsNoMarkerOutsidePrefix(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{isStrict: true})
+		f.putObject(source, "2027/photo", "1")
+		require(0, f.Node(0).Index.Split(f.ctx, []index.Key{{BucketID: f.BucketID, Name: "2026/m"}, {BucketID: f.BucketID, Name: "2028/m"}}))(f)
+		f.addDestination(0, false)
+		configuration := buildReplication(withoutMarkers)
+		configuration.Rules[0].Filter.Prefix = new("2027/")
+		require(0, f.putReplication(source, configuration))(f)
+		f.waitForRecoveryPoint()
+		f.expectEqualToSource(f.restore())
+	})
+}

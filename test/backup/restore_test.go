@@ -1,0 +1,162 @@
+package backup_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+)
+
+func TestRestorationLeavesWritesOfClients(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const bucket = "restored"
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for _, key := range []string{"same bytes", "deleted before the first", "rewritten between", "reverted"} {
+			f.putObject(source, key, "1")
+			f.putObject(source, key, "2")
+		}
+		f.waitForRecoveryPoint()
+		f.createBucket(bucket)
+		f.putObject(bucket, "same bytes", "1")
+		var requestCounts sync.Map
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			key, isRestored := strings.CutPrefix(r.URL.Path, "/"+bucket+"/")
+			if isRestored && r.Method == http.MethodPut {
+				switch _, isRepeated := requestCounts.LoadOrStore(key, true); {
+				case key == "deleted before the first" && !isRepeated:
+					f.putObject(bucket, key, "client")
+					f.deleteObject(bucket, key, nil)
+				case key == "rewritten between" && isRepeated:
+					f.putObject(bucket, key, "1")
+				case key == "reverted" && isRepeated: // A copy of a restored version replaces that version.
+					restored := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: &key}))(f).VersionId
+					require(f.client.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: &key, CopySource: new(bucket + "/" + key + "?versionId=" + *restored)}))(f)
+					f.deleteObject(bucket, key, restored)
+				}
+			}
+			next.ServeHTTP(w, r)
+		})
+		for range 2 {
+			if report := f.restoreInto(bucket); report.Conflicts != 4 || report.Failures != 0 {
+				f.t.Errorf("the restoration reported %+v, expected 4 conflicts", report)
+			}
+			f.interceptor.Store(nil)
+			f.expectContents(bucket, map[string][]string{"same bytes": {"1"}, "deleted before the first": {"client", deleteMarker}, "rewritten between": {"1", "1"}, "reverted": {"1"}})
+		}
+	})
+}
+
+// interruptRestoration cancels a restoration at its write with the number writeCount + 1.
+func (f *fixture) interruptRestoration(bucket string, writeCount int32) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var count atomic.Int32
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if _, isTarget := parseTargetKey(r); !isTarget && r.Method == http.MethodPut && count.Add(1) > writeCount {
+			cancel()
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	f.expectError(f.newRestoration(bucket).Run(ctx), "canceled")
+	f.interceptor.Store(nil)
+}
+
+func TestRestoredVersionsAreNotSentBack(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const delay = 30 * time.Second
+		f.startVersionedReplication(delay, true, withMarkers)
+		for _, content := range []string{"1", "2"} {
+			f.putObject(source, "key", content)
+		}
+		f.waitForRecoveryPoint()
+		f.deleteAllVersions(source)
+		f.interruptRestoration(source, 1)
+		time.Sleep(3 * time.Second)
+		if report := f.restoreInto(source); report.Versions != 1 || report.PresentVersions != 1 {
+			f.t.Errorf("the second restoration reported %+v, expected a present and a new version", report)
+		}
+		time.Sleep(delay + 15*time.Second) // The deletions of the originals become due.
+		for _, bucket := range []string{source, target} {
+			if history := f.readHistories(bucket, describeContent)["key"]; !slices.Equal(history, []string{"1", "2"}) {
+				f.t.Errorf("bucket %s has %q, expected each version once", bucket, history)
+			}
+		}
+		f.deleteAllVersions(source)
+		f.waitForJob("deletions", "the deletion of the restored versions", func(adminapi.Job) bool { return len(f.listTargetKeys("", "")) == 0 })
+	})
+}
+
+func TestRestoredBucketReusesItsBackup(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const bucket = "older" // Its ID is lower than that of the first source.
+		f.createBucket(bucket)
+		f.createBucket("first")
+		f.addDestination(0, false)
+		require(0, f.putReplication("first", buildReplication(withMarkers)))(f)
+		f.putObject("first", "key", "1")
+		f.putObject("first", "key", "2")
+		f.waitForRecoveryPoint()
+		require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: new("first")}))(f)
+		f.restoreInto(bucket)
+		require(0, f.putReplication(bucket, buildReplication(withMarkers)))(f)
+		f.putObject(bucket, "key", "3")
+		time.Sleep(3 * time.Second)
+		f.waitForRecoveryPoint()
+		for _, bucket := range []string{target, f.restore()} {
+			f.expectContents(bucket, map[string][]string{"key": {"1", "2", "3"}})
+		}
+	})
+}
+
+func TestRestorationIntoSourceKnowsOriginals(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putObject(source, "newest lost", "1")
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		newestID, oldestID := f.putObject(source, "newest lost", "2"), f.putObject(source, "oldest lost", "1")
+		f.putObject(source, "oldest lost", "2")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.deleteObject(source, "newest lost", newestID)
+		f.deleteObject(source, "oldest lost", oldestID)
+		restoration := f.newRestoration(source)
+		restoration.OnFailure = func(_ string, err error) { f.expectError(err, "lacks older ones") }
+		require(0, restoration.Run(f.ctx))(f)
+		if report := restoration.Report(); report.Conflicts != 1 {
+			f.t.Errorf("the restoration reported %+v, expected a conflict", report)
+		}
+		f.expectContents(source, map[string][]string{"newest lost": {"1", "2"}, "oldest lost": {"2"}})
+	})
+}
+
+func TestUnreadableOldVersionBlocksNoLaterOne(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		unreadableID := *require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("key")}))(f).VersionId
+		f.putObject(source, "key", "2")
+		f.waitForRecoveryPoint()
+		f.failRequests(http.StatusInternalServerError, func(r *http.Request) bool { return isDownload(r) && r.URL.Query().Get("versionId") == unreadableID })
+		f.createBucket("restored")
+		for range 2 {
+			if report := f.restoreInto("restored"); report.Failures != 1 {
+				f.t.Errorf("the restoration reported %+v, expected a failure", report)
+			}
+			f.expectContents("restored", map[string][]string{"key": {"2"}})
+		}
+	})
+}
+
+func isDownload(r *http.Request) bool {
+	key, isTarget := parseTargetKey(r)
+	return isTarget && key != "" && r.Method == http.MethodGet && !r.URL.Query().Has("tagging")
+}
