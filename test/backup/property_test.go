@@ -1,0 +1,313 @@
+package backup_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/recovery"
+)
+
+var (
+	firstSeed = flag.Uint64("backup.first-seed", 1, "the first seed of TestRestoredBucketEqualsModel")
+	seedCount = flag.Uint64("backup.seed-count", 3, "its count of seeds; any three in a row have the three versioning modes")
+)
+
+const (
+	modelOperationCount = 90
+	// modelDelay exceeds maxLateness, as the default deletion delay exceeds the validity of a signature.
+	modelDelay = 12 * time.Second
+	// writeHeader numbers the writes, whose bytes repeat.
+	writeHeader = "X-Amz-Meta-Write"
+)
+
+var modelKeys = []string{"photo", "/photo", "a", "a/b", "a//b", "a/b/c", "../up", "end/", "é+ %20", "refused", "x/y"}
+
+// model is what the clients have done to the source.
+type model struct {
+	*fixture
+	random                                *rand.Rand
+	target                                *faultyTarget
+	versioning                            types.BucketVersioningStatus
+	replicatesMarkers, replicatesVersions bool
+	keys                                  []string
+	// writes has the numbers of each key's writes. An undelete repeats one.
+	writes      map[string][]int
+	writeCount  int
+	isUndeleted map[string]bool
+	// isNull has the writes that have created a null version. An overwrite leaves their copies.
+	isNull map[int]bool
+}
+
+// TestRestoredBucketEqualsModel applies a random history to the source while the target misbehaves. Once the jobs
+// report no failure, and again after a verification, a restoration must succeed, and its bucket must agree with the model.
+func TestRestoredBucketEqualsModel(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) { newModel(f, seed).run() })
+		})
+	}
+}
+
+func newModel(f *fixture, seed uint64) *model {
+	random := rand.New(rand.NewPCG(seed, 0))
+	m := &model{
+		fixture: f, random: random, writes: map[string][]int{}, isUndeleted: map[string]bool{}, isNull: map[int]bool{},
+		versioning:        []types.BucketVersioningStatus{"", types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[seed%3],
+		replicatesMarkers: random.IntN(4) > 0, replicatesVersions: random.IntN(2) > 0,
+	}
+	for _, index := range random.Perm(len(modelKeys))[:6] {
+		m.keys = append(m.keys, modelKeys[index])
+	}
+	m.target = startFaultyTarget(f, seed)
+	f.t.Logf("versioning %q, markers %v, version deletions %v, target %+v", m.versioning, m.replicatesMarkers, m.replicatesVersions, m.target.foreign)
+	return m
+}
+
+func (m *model) run() {
+	defer m.target.logEventsAfterFailure()
+	switchesVersioning := m.versioning == types.BucketVersioningStatusSuspended
+	for range 5 {
+		m.applyWrite(m.chooseKey())
+	}
+	if m.versioning != "" {
+		m.setVersioning(source, m.versioning)
+	}
+	m.addDestination(modelDelay, m.replicatesVersions)
+	m.startReplication(map[bool]types.DeleteMarkerReplicationStatus{true: withMarkers, false: withoutMarkers}[m.replicatesMarkers])
+	m.waitForRecoveryPoint()
+	m.target.isFaulty.Store(true)
+	for range modelOperationCount {
+		switch key, choice := m.chooseKey(), m.random.IntN(100); {
+		case choice < 42:
+			m.applyWrite(key)
+		case choice < 58:
+			m.applyChange(key, func() { m.deleteObject(source, key, nil) })
+		case choice < 72 && m.versioning != "":
+			m.applyChange(key, func() { m.deleteObject(source, key, m.chooseVersion(key, true)) })
+		case choice < 88:
+			if versionID := m.chooseVersion(key, false); versionID != nil {
+				require(0, m.putTag(source, key, versionID, fmt.Sprint(m.random.IntN(3))))(m.fixture)
+			}
+		case choice < 94:
+			m.applyUndelete(key)
+		case choice < 96:
+			gatewayIndex := gatewayIndexes[m.random.IntN(len(gatewayIndexes)-1)]
+			m.Kill(gatewayIndex)
+			m.Start(gatewayIndex)
+			m.WaitUntilReady()
+		case choice < 97:
+			m.startVerification()
+		case switchesVersioning:
+			m.versioning = []types.BucketVersioningStatus{types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[m.random.IntN(2)]
+			m.setVersioning(source, m.versioning)
+		}
+		time.Sleep([]time.Duration{0, 0, 0, 300 * time.Millisecond, 300 * time.Millisecond, time.Second, 3 * time.Second}[m.random.IntN(7)])
+	}
+	time.Sleep(modelDelay + 5*time.Second)
+	m.target.endFaults()
+	m.waitUntilIdle()
+	m.checkRestoration("before")
+	m.verify()
+	m.checkRestoration("after")
+	m.target.checkDeletionDelays()
+}
+
+func (m *model) chooseKey() string { return m.keys[m.random.IntN(len(m.keys))] }
+
+// chooseVersion returns nil if the key has none.
+func (m *model) chooseVersion(key string, includesMarkers bool) *string {
+	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: new(source), Prefix: &key}))(m.fixture)
+	var versionIDs []*string
+	for _, version := range page.Versions {
+		if *version.Key == key {
+			versionIDs = append(versionIDs, version.VersionId)
+		}
+	}
+	for _, marker := range page.DeleteMarkers {
+		if *marker.Key == key && includesMarkers {
+			versionIDs = append(versionIDs, marker.VersionId)
+		}
+	}
+	if choice := m.random.IntN(1000); len(versionIDs) > 0 {
+		return versionIDs[choice%len(versionIDs)]
+	}
+	return nil
+}
+
+func (m *model) applyWrite(key string) {
+	m.writeCount++
+	header := http.Header{}
+	switch choice := m.random.IntN(3 * len(fragileHeaders)); {
+	case choice < len(fragileHeaders):
+		header = fragileHeaders[choice].Clone()
+	case choice%4 == 0:
+		header.Set("X-Amz-Tagging", "state=first")
+	}
+	header.Set(writeHeader, fmt.Sprint(m.writeCount))
+	m.applyChange(key, func() {
+		versionID := m.putWithHeader(source, key, []string{"", "1", "2"}[m.random.IntN(3)], header)
+		m.writes[key], m.isNull[m.writeCount] = append(m.writes[key], m.writeCount), versionID == "" || versionID == "null"
+	})
+}
+
+// applyChange tells the target since when the source lacks each write.
+func (m *model) applyChange(key string, change func()) {
+	startTime := time.Now()
+	change()
+	present := m.listWrites(key)
+	m.target.recordPresence(m.writes[key], present, startTime)
+	m.target.logEvent("source %q has %v", key, present)
+}
+
+// listWrites returns the numbers of the key's versions, oldest first, and then zero if its current one is a delete marker.
+func (m *model) listWrites(key string) (numbers []int) {
+	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: new(source), Prefix: &key}))(m.fixture)
+	for _, version := range slices.Backward(page.Versions) {
+		if *version.Key == key {
+			header, _ := m.sendRequest(http.MethodHead, source, key, "versionId="+*version.VersionId, "", nil)
+			numbers = append(numbers, require(strconv.Atoi(header.Get(writeHeader)))(m.fixture))
+		}
+	}
+	if slices.ContainsFunc(page.DeleteMarkers, func(marker types.DeleteMarkerEntry) bool { return *marker.Key == key && *marker.IsLatest }) {
+		numbers = append(numbers, 0)
+	}
+	return numbers
+}
+
+// applyUndelete covers every key that begins with prefix.
+func (m *model) applyUndelete(prefix string) {
+	client := m.NewRecoveryClient()
+	defer client.Close()
+	since := time.Now().Add(-time.Duration(1+m.random.IntN(10)) * time.Second)
+	request := recovery.UndeleteRequest{Bucket: source, Prefix: prefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+	before := map[string][]int{}
+	for _, key := range m.keys {
+		before[key] = m.listWrites(key)
+	}
+	_, _ = client.Undelete(m.ctx, request, func(recovery.UndeletedObject) {}) // The model takes the outcome from the source.
+	for _, key := range m.keys {
+		m.applyChange(key, func() {
+			if after := m.listWrites(key); !slices.Equal(after, before[key]) {
+				m.isUndeleted[key] = true
+				if len(after) > 0 && after[len(after)-1] != 0 && m.isNull[after[len(after)-1]] {
+					m.writes[key] = append(m.writes[key], after[len(after)-1])
+				}
+			}
+		})
+	}
+}
+
+// waitUntilIdle returns once the jobs have had the time for their deletions and for a first recheck, and report no error.
+func (m *model) waitUntilIdle() {
+	m.waitForRecoveryPoint()
+	time.Sleep(recheckTimeout)
+	m.WaitUntil(func() error {
+		for _, job := range m.getStatus().Jobs {
+			if job.Error != "" || len(job.Failures) > 0 {
+				time.Sleep(time.Second)
+				return fmt.Errorf("job %+v has errors", job)
+			}
+		}
+		return nil
+	})
+}
+
+// checkRestoration interrupts the first two runs.
+func (m *model) checkRestoration(bucket string) {
+	m.createBucket(bucket)
+	m.target.failsRestorations.Store(true)
+	defer m.target.failsRestorations.Store(false)
+	for range 2 {
+		ctx, cancel := context.WithTimeout(m.ctx, time.Duration(m.random.IntN(1500))*time.Millisecond)
+		_ = m.newRestoration(bucket).Run(ctx) // It may also end in time.
+		cancel()
+		time.Sleep(time.Second)
+	}
+	if report := m.restoreInto(bucket); report.Conflicts+report.Failures > 0 {
+		m.t.Errorf("the restoration into bucket %s reported %+v, expected no conflict or failure", bucket, report)
+	}
+	m.checkBucket(bucket)
+}
+
+func describeWrite(output *s3.GetObjectOutput, content []byte, tags []types.Tag) string {
+	return output.Metadata["write"] + " " + describeVersion(output, content, tags)
+}
+
+func parseWrite(description string) int {
+	text, _, _ := strings.Cut(description, " ")
+	number, _ := strconv.Atoi(text) // It is zero for a delete marker.
+	return number
+}
+
+func isSubsequence[Element comparable](part, whole []Element) bool {
+	for _, element := range whole {
+		if len(part) > 0 && part[0] == element {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
+}
+
+func (m *model) checkBucket(bucket string) {
+	present, restored := m.readHistories(source, describeWrite), m.readHistories(bucket, describeWrite)
+	for key := range restored {
+		if len(m.writes[key]) == 0 {
+			m.t.Errorf("bucket %s has the key %q, which the source never had", bucket, key)
+		}
+	}
+	for _, key := range m.keys {
+		if problem := m.findDifference(key, present[key], restored[key]); problem != "" {
+			summarize := func(history []string) (summaries []string) {
+				for _, description := range history {
+					summaries = append(summaries, fmt.Sprint(parseWrite(description), description[max(strings.LastIndex(description, "|"), 0):]))
+				}
+				return summaries
+			}
+			m.t.Errorf("key %q of bucket %s %s: it has %q, the source %q, and the writes were %v", key, bucket, problem, summarize(restored[key]), summarize(present[key]), m.writes[key])
+		}
+	}
+}
+
+func (m *model) findDifference(key string, present, restored []string) string {
+	isSourceDeleted, isDeleted := len(present) == 0 || slices.Contains(present, deleteMarker), len(restored) == 0 || slices.Contains(restored, deleteMarker)
+	isMarker := func(description string) bool { return description == deleteMarker }
+	present, restored = slices.DeleteFunc(slices.Clone(present), isMarker), slices.DeleteFunc(slices.Clone(restored), isMarker)
+	var numbers []int
+	for _, description := range restored {
+		numbers = append(numbers, parseWrite(description))
+	}
+	if m.isUndeleted[key] { // A null version can return beside its own copy, with another identity.
+		numbers = slices.Compact(numbers)
+	}
+	isExtra := func(description string) bool {
+		return !slices.ContainsFunc(present, func(other string) bool { return parseWrite(other) == parseWrite(description) })
+	}
+	switch {
+	case !isSubsequence(present, restored):
+		return "lacks a version, or has other bytes, headers or tags"
+	case !isSubsequence(numbers, m.writes[key]):
+		return "has another order, or a version twice"
+	case isDeleted && !isSourceDeleted, m.replicatesMarkers && isSourceDeleted && !isDeleted:
+		return "differs in whether it is deleted"
+	case m.versioning == "" && !isSourceDeleted && restored[len(restored)-1] != present[0]:
+		return "has another current version"
+	case m.replicatesVersions && slices.ContainsFunc(restored, func(description string) bool { return isExtra(description) && !m.isNull[parseWrite(description)] }):
+		return "has a deleted version"
+	case m.replicatesVersions && len(present) == 0 && m.versioning == "" && len(restored) > 0:
+		return "has a version of a deleted key"
+	}
+	return ""
+}
