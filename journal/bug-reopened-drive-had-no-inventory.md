@@ -8,6 +8,8 @@ By a model that tested the storage tier, which saw it once. The lost mark was fo
 
 A drive was swapped for its own old copy, and its lost files counted as intact until the next periodic inventory. So did those of a node that restarted quickly, or in the first minute of the group's maintainer.
 
+The same held for a copy that the destination of a move lost before the move ended. Another model suspected that from the code.
+
 ## Cause
 
 An inventory became due only when the map showed a drive offline and then online. A node opens a swapped drive within a second, so control never saw it offline. A maintainer followed a group only from its first round on.
@@ -15,12 +17,12 @@ An inventory also dropped a finding if the extent's row had changed meanwhile, e
 
 ## Fix
 
-A drive has a random `opening_id`, which is new whenever its node opens it. The map has that ID, and its change counts as a return. A return also starts the first round of a new maintainer.
+A drive has a random `opening_id`, which is new whenever its node opens it. The map has that ID, and its change counts as a return, as does the end of a move. A return also starts the first round of a new maintainer.
 After a finding that could not be recorded, the next round repeats the listings and the probes.
 
 ## Test
 
-`TestDriveThatIsOpenedAgainStartsAnInventory` and `TestInventoryRepeatsItsProbesAfterAConflict`
+`TestDriveThatIsOpenedAgainStartsAnInventory`, `TestDestinationOfAMoveIsListedAtOnce` and `TestInventoryRepeatsItsProbesAfterAConflict`
 
 ## Cost
 

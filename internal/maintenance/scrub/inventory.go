@@ -80,12 +80,14 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 }
 
 // findReturnedSlots returns the slots of a group whose drives have come online, or were opened again, since the map earlier.
-// Such a drive may have an old or a damaged filesystem. The replacement of a lost drive has not returned: repair writes all its files.
+// Such a drive may have an old or a damaged filesystem. So may the destination of a move that has ended, which no inventory has
+// listed since its first copy. The replacement of a lost drive has not returned: repair writes all its files.
 func findReturnedSlots(earlier, current *cluster.Map, groupID uint32) (returned erasure.SlotSet) {
 	group, earlierIDs := current.Groups[groupID], earlier.Groups[groupID].GetDriveIds()
 	for slot := range current.FindOnlineSlots(group).All() {
 		driveID := group.DriveIds[slot]
-		if earlierIDs == nil || earlierIDs[slot] == driveID && (!earlier.IsDriveOnline(driveID) || earlier.Drives[driveID].OpeningId != current.Drives[driveID].OpeningId) {
+		wasOpen := earlier.IsDriveOnline(driveID) && earlier.Drives[driveID].OpeningId == current.Drives[driveID].OpeningId
+		if earlierIDs == nil || earlierIDs[slot] == driveID && !wasOpen || earlier.Groups[groupID].GetMove().GetDestinationDriveId() == driveID {
 			returned = returned.With(slot)
 		}
 	}

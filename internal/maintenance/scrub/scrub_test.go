@@ -235,6 +235,22 @@ func TestReturningDriveIsListedAtOnce(t *testing.T) {
 	})
 }
 
+func TestDestinationOfAMoveIsListedAtOnce(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		destinationID := f.AddNode(t).Address().DriveID // It has lost its copy.
+		group := f.Source.Map().Groups[1].CloneVT()
+		group.Move = &clusterpb.SlotMove{Id: 1, Slot: 5, DestinationDriveId: destinationID}
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		f.startScrubber()
+		time.Sleep(70 * time.Second)
+		group = group.CloneVT()
+		group.DriveIds[5], group.Move = destinationID, nil
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		time.Sleep(5 * time.Second)
+		f.requireState(false, 5)
+	})
+}
+
 // conflictingTable changes a row before its first update, as a report of garbage can.
 type conflictingTable struct {
 	*extenttest.Table
