@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"math"
@@ -12,7 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // certificateReloadInterval is the longest time for which handshakes use a replaced certificate.
@@ -52,9 +58,34 @@ func newExpiryGauge(s3Config *tls.Config) prometheus.GaugeFunc {
 		if s3Config == nil {
 			return math.Inf(1)
 		}
-		certificate, _ := s3Config.GetCertificate(nil) // never fails
-		return float64(certificate.Leaf.NotAfter.Unix())
+		return float64(readCertificateValidity(s3Config).NotAfterMs / 1000)
 	})
+}
+
+// followCertificateValidity keeps certificateValidity current, also on a gateway that no client connects to.
+func (n *Node) followCertificateValidity() {
+	if n.tlsConfig == nil || !n.self.HasRole(config.RoleGateway) {
+		return
+	}
+	workers := worker.NewGroup()
+	workers.Go(func(ctx context.Context) {
+		for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, certificateReloadInterval) {
+			n.certificateValidity.Store(readCertificateValidity(n.tlsConfig))
+		}
+	})
+	n.addCloser(workers.Close)
+}
+
+// readCertificateValidity covers the certificate in use and its issuer. Clients can replace the rest of a chain by their own roots.
+func readCertificateValidity(s3Config *tls.Config) *controlpb.CertificateValidity {
+	certificate, _ := s3Config.GetCertificate(nil) // never fails
+	validity := &controlpb.CertificateValidity{NotBeforeMs: certificate.Leaf.NotBefore.UnixMilli(), NotAfterMs: certificate.Leaf.NotAfter.UnixMilli()}
+	if len(certificate.Certificate) > 1 {
+		if issuer, err := x509.ParseCertificate(certificate.Certificate[1]); err == nil && bytes.Equal(issuer.RawSubject, certificate.Leaf.RawIssuer) {
+			validity.NotAfterMs = min(validity.NotAfterMs, issuer.NotAfter.UnixMilli())
+		}
+	}
+	return validity
 }
 
 // newAdminTLSConfig presents the certificate of s3Config, which may be nil, if that is valid for the

@@ -96,6 +96,10 @@ type Node struct {
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
 
+	// These read files, for which a heartbeat must not wait.
+	indexStoreReport    atomic.Pointer[controlpb.IndexStoreReport]
+	certificateValidity atomic.Pointer[controlpb.CertificateValidity]
+
 	prober            *connectivityProber
 	hasFailedListener atomic.Bool
 
@@ -138,6 +142,7 @@ func (n *Node) start() (err error) {
 	if n.tlsConfig, err = newServerTLSConfig(n.cluster.S3, n.logger); err != nil {
 		return err
 	}
+	n.followCertificateValidity()
 	if err := n.startClients(); err != nil {
 		return err
 	}
@@ -281,6 +286,8 @@ func (n *Node) buildReport() controlclient.Report {
 	report.SlowNodeIDs = n.peers.ListSlowNodes()
 	report.Keys = n.masterKey.Load().report
 	report.IndexSpace = n.measureIndexSpace()
+	report.IndexStore = n.indexStoreReport.Load()
+	report.S3Certificate = n.certificateValidity.Load()
 	_, report.IndexFailure = n.indexStore.Load()
 	_, report.ControlFailure = n.controlStore.Load()
 	return report

@@ -100,7 +100,7 @@ func (n *Node) startIndex() {
 		if err != nil {
 			return nil, err
 		}
-		return indexserver.Open(indexserver.Config{
+		server, err := indexserver.Open(indexserver.Config{
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
@@ -110,6 +110,10 @@ func (n *Node) startIndex() {
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
+		if err == nil {
+			n.indexStoreReport.Store(describeIndexStore(server.Host()))
+		}
+		return server, err
 	})
 	n.addCloser(n.indexStore.Close)
 	n.startRangeJobs()

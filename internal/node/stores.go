@@ -38,6 +38,12 @@ func (n *Node) measureIndexSpace() (total *controlpb.IndexSpace) {
 	return total
 }
 
+// describeIndexStore reports no set-aside store if their listing fails, so that control lists the previous store for wiping.
+func describeIndexStore(host *replication.Host) *controlpb.IndexStoreReport {
+	paths, _ := host.ListSetAsideStores()
+	return &controlpb.IndexStoreReport{StoreId: host.StoreID(), HasSetAsideStores: len(paths) > 0}
+}
+
 // findContradiction tells control whether a store of the node holds a contradicted replica.
 func (n *Node) findContradiction() controlpb.Contradiction {
 	storeCount := 0

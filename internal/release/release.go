@@ -39,6 +39,9 @@ const ReclaimedSlots = Release050
 // DriveOpenings adds the field of a drive that changes whenever its node opens it.
 const DriveOpenings = Release060
 
+// IndexStoreHistories adds the record of a node's replaced index stores, and a store's record that it has started empty.
+const IndexStoreHistories = Release060
+
 // SalvagedShards adds the record that a slot or a copy lacks only lost stripes, and the scrubs and damage hints of
 // quarantined extents with such a stripe.
 const SalvagedShards = Release050

@@ -91,6 +91,9 @@ func (h *Host) WriteErasureTimes(times *pb.ErasureTimes) error {
 	})
 }
 
+// IsStoreNew reports whether this host has created its store.
+func (h *Host) IsStoreNew() bool { return h.store.IsNew() }
+
 // ListSetAsideStores returns the directories of the earlier stores that were moved aside.
 func (h *Host) ListSetAsideStores() ([]string, error) { return h.store.ListSetAsideDatabases() }
 

@@ -281,7 +281,7 @@ func (x Drive_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drive_State.Descriptor instead.
 func (Drive_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Group_State int32
@@ -330,7 +330,7 @@ func (x Group_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Group_State.Descriptor instead.
 func (Group_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Bucket_State int32
@@ -376,7 +376,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Inventory_Format int32
@@ -422,7 +422,7 @@ func (x Inventory_Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inventory_Format.Descriptor instead.
 func (Inventory_Format) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Extent_State int32
@@ -471,7 +471,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type ErasureReport_Kind int32
@@ -532,7 +532,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{48, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1707,7 +1707,8 @@ type Node struct {
 	DownEpoch uint64 `protobuf:"varint,58,opt,name=down_epoch,json=downEpoch,proto3" json:"down_epoch,omitempty"`
 	// Until this cluster time, a maintenance request waits to stop the node, and no other one hands a vote to it.
 	// It needs release.StopRequests.
-	StopRequestedUntilMs int64 `protobuf:"varint,59,opt,name=stop_requested_until_ms,json=stopRequestedUntilMs,proto3" json:"stop_requested_until_ms,omitempty"`
+	StopRequestedUntilMs int64              `protobuf:"varint,59,opt,name=stop_requested_until_ms,json=stopRequestedUntilMs,proto3" json:"stop_requested_until_ms,omitempty"`
+	IndexStores          *IndexStoreHistory `protobuf:"bytes,190,opt,name=index_stores,json=indexStores,proto3" json:"index_stores,omitempty"` // It needs release.IndexStoreHistories.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1896,6 +1897,74 @@ func (x *Node) GetStopRequestedUntilMs() int64 {
 	return 0
 }
 
+func (x *Node) GetIndexStores() *IndexStoreHistory {
+	if x != nil {
+		return x.IndexStores
+	}
+	return nil
+}
+
+// IndexStoreHistory records that a node has had other index stores, which its erasures do not reach.
+type IndexStoreHistory struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CurrentStoreId uint64                 `protobuf:"fixed64,1,opt,name=current_store_id,json=currentStoreId,proto3" json:"current_store_id,omitempty"`
+	ReplacedCount  uint32                 `protobuf:"varint,2,opt,name=replaced_count,json=replacedCount,proto3" json:"replaced_count,omitempty"`
+	LastReplacedMs int64                  `protobuf:"varint,3,opt,name=last_replaced_ms,json=lastReplacedMs,proto3" json:"last_replaced_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IndexStoreHistory) Reset() {
+	*x = IndexStoreHistory{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStoreHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStoreHistory) ProtoMessage() {}
+
+func (x *IndexStoreHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStoreHistory.ProtoReflect.Descriptor instead.
+func (*IndexStoreHistory) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IndexStoreHistory) GetCurrentStoreId() uint64 {
+	if x != nil {
+		return x.CurrentStoreId
+	}
+	return 0
+}
+
+func (x *IndexStoreHistory) GetReplacedCount() uint32 {
+	if x != nil {
+		return x.ReplacedCount
+	}
+	return 0
+}
+
+func (x *IndexStoreHistory) GetLastReplacedMs() int64 {
+	if x != nil {
+		return x.LastReplacedMs
+	}
+	return 0
+}
+
 // Binary is a node's release, and the cluster versions at which it can run.
 type Binary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1908,7 +1977,7 @@ type Binary struct {
 
 func (x *Binary) Reset() {
 	*x = Binary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1989,7 @@ func (x *Binary) String() string {
 func (*Binary) ProtoMessage() {}
 
 func (x *Binary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2002,7 @@ func (x *Binary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binary.ProtoReflect.Descriptor instead.
 func (*Binary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Binary) GetRelease() string {
@@ -1969,7 +2038,7 @@ type Roles struct {
 
 func (x *Roles) Reset() {
 	*x = Roles{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2050,7 @@ func (x *Roles) String() string {
 func (*Roles) ProtoMessage() {}
 
 func (x *Roles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2063,7 @@ func (x *Roles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roles.ProtoReflect.Descriptor instead.
 func (*Roles) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roles) GetGateway() bool {
@@ -2046,7 +2115,7 @@ type Drive struct {
 
 func (x *Drive) Reset() {
 	*x = Drive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2127,7 @@ func (x *Drive) String() string {
 func (*Drive) ProtoMessage() {}
 
 func (x *Drive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2140,7 @@ func (x *Drive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drive.ProtoReflect.Descriptor instead.
 func (*Drive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Drive) GetModifiedVersion() uint64 {
@@ -2182,7 +2251,7 @@ type DriveReport struct {
 
 func (x *DriveReport) Reset() {
 	*x = DriveReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2263,7 @@ func (x *DriveReport) String() string {
 func (*DriveReport) ProtoMessage() {}
 
 func (x *DriveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2276,7 @@ func (x *DriveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriveReport.ProtoReflect.Descriptor instead.
 func (*DriveReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DriveReport) GetId() uint64 {
@@ -2307,7 +2376,7 @@ type FormerSlot struct {
 
 func (x *FormerSlot) Reset() {
 	*x = FormerSlot{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2388,7 @@ func (x *FormerSlot) String() string {
 func (*FormerSlot) ProtoMessage() {}
 
 func (x *FormerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2401,7 @@ func (x *FormerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerSlot.ProtoReflect.Descriptor instead.
 func (*FormerSlot) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FormerSlot) GetGroupId() uint32 {
@@ -2386,7 +2455,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2467,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2480,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetModifiedVersion() uint64 {
@@ -2495,7 +2564,7 @@ type FormerDrive struct {
 
 func (x *FormerDrive) Reset() {
 	*x = FormerDrive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2576,7 @@ func (x *FormerDrive) String() string {
 func (*FormerDrive) ProtoMessage() {}
 
 func (x *FormerDrive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2589,7 @@ func (x *FormerDrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
 func (*FormerDrive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FormerDrive) GetSlot() uint32 {
@@ -2550,7 +2619,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2631,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2644,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -2615,7 +2684,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2696,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2709,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -2688,7 +2757,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2769,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2782,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Revert) GetNodeId() uint32 {
@@ -2740,7 +2809,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2821,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2834,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replacement) GetNodeId() uint32 {
@@ -2814,7 +2883,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2895,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2908,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -3002,7 +3071,7 @@ type BucketAccess struct {
 
 func (x *BucketAccess) Reset() {
 	*x = BucketAccess{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3083,7 @@ func (x *BucketAccess) String() string {
 func (*BucketAccess) ProtoMessage() {}
 
 func (x *BucketAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3096,7 @@ func (x *BucketAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketAccess.ProtoReflect.Descriptor instead.
 func (*BucketAccess) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BucketAccess) GetVersion() uint64 {
@@ -3070,7 +3139,7 @@ type PublicAccessBlock struct {
 
 func (x *PublicAccessBlock) Reset() {
 	*x = PublicAccessBlock{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3151,7 @@ func (x *PublicAccessBlock) String() string {
 func (*PublicAccessBlock) ProtoMessage() {}
 
 func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3164,7 @@ func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
 func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PublicAccessBlock) GetBlockPublicAcls() bool {
@@ -3140,7 +3209,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3221,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3234,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Feed) GetId() uint64 {
@@ -3214,7 +3283,7 @@ type NotificationRule struct {
 
 func (x *NotificationRule) Reset() {
 	*x = NotificationRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3295,7 @@ func (x *NotificationRule) String() string {
 func (*NotificationRule) ProtoMessage() {}
 
 func (x *NotificationRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3308,7 @@ func (x *NotificationRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotificationRule.ProtoReflect.Descriptor instead.
 func (*NotificationRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NotificationRule) GetId() string {
@@ -3313,7 +3382,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3394,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3407,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replication) GetId() uint64 {
@@ -3397,7 +3466,7 @@ type ReplicationRule struct {
 
 func (x *ReplicationRule) Reset() {
 	*x = ReplicationRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3478,7 @@ func (x *ReplicationRule) String() string {
 func (*ReplicationRule) ProtoMessage() {}
 
 func (x *ReplicationRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3491,7 @@ func (x *ReplicationRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationRule.ProtoReflect.Descriptor instead.
 func (*ReplicationRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicationRule) GetFilter() *LifecycleRule {
@@ -3489,7 +3558,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3570,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3583,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inventory) GetId() uint64 {
@@ -3620,7 +3689,7 @@ type ObjectLockConfiguration struct {
 
 func (x *ObjectLockConfiguration) Reset() {
 	*x = ObjectLockConfiguration{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3701,7 @@ func (x *ObjectLockConfiguration) String() string {
 func (*ObjectLockConfiguration) ProtoMessage() {}
 
 func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3714,7 @@ func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
 func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
@@ -3679,7 +3748,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3760,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3773,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tag) GetKey() string {
@@ -3746,7 +3815,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3827,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3840,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -3911,7 +3980,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +3992,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4005,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -4077,7 +4146,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4158,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4171,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Role) GetTrustedKeyIds() []string {
@@ -4137,7 +4206,7 @@ type RevokedSubject struct {
 
 func (x *RevokedSubject) Reset() {
 	*x = RevokedSubject{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4218,7 @@ func (x *RevokedSubject) String() string {
 func (*RevokedSubject) ProtoMessage() {}
 
 func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4231,7 @@ func (x *RevokedSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedSubject.ProtoReflect.Descriptor instead.
 func (*RevokedSubject) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokedSubject) GetSubjectHash() uint64 {
@@ -4196,7 +4265,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4277,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4290,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Destination) GetName() string {
@@ -4293,7 +4362,7 @@ type KafkaTopic struct {
 
 func (x *KafkaTopic) Reset() {
 	*x = KafkaTopic{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4374,7 @@ func (x *KafkaTopic) String() string {
 func (*KafkaTopic) ProtoMessage() {}
 
 func (x *KafkaTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[37]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4387,7 @@ func (x *KafkaTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KafkaTopic.ProtoReflect.Descriptor instead.
 func (*KafkaTopic) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KafkaTopic) GetBrokers() []string {
@@ -4373,7 +4442,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4454,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[38]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4467,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Scope) GetBucket() string {
@@ -4513,7 +4582,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4594,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[39]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4607,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -4783,7 +4852,7 @@ type SkippedShard struct {
 
 func (x *SkippedShard) Reset() {
 	*x = SkippedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4864,7 @@ func (x *SkippedShard) String() string {
 func (*SkippedShard) ProtoMessage() {}
 
 func (x *SkippedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[40]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4877,7 @@ func (x *SkippedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedShard.ProtoReflect.Descriptor instead.
 func (*SkippedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SkippedShard) GetSlot() uint32 {
@@ -4836,7 +4905,7 @@ type SalvagedShard struct {
 
 func (x *SalvagedShard) Reset() {
 	*x = SalvagedShard{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4917,7 @@ func (x *SalvagedShard) String() string {
 func (*SalvagedShard) ProtoMessage() {}
 
 func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[41]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4930,7 @@ func (x *SalvagedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvagedShard.ProtoReflect.Descriptor instead.
 func (*SalvagedShard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SalvagedShard) GetSlot() uint32 {
@@ -4889,7 +4958,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +4970,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[42]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +4983,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DamageReport) GetSlot() uint32 {
@@ -4946,7 +5015,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4958,7 +5027,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[43]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4971,7 +5040,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -5036,7 +5105,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5117,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[44]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5130,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -5206,7 +5275,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5218,7 +5287,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[45]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5231,7 +5300,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -5294,7 +5363,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5375,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[46]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5388,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -5348,14 +5417,17 @@ type ErasureReport struct {
 	// What the location still holds, or why it is not erased, for the operator.
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Of a sweep for files: the map that assigned the slots to drives. Zero before release.Release040.
-	MapVersion    uint64 `protobuf:"varint,57,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,57,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Of an index store that was empty at about this time. That bounds the age of its deletions for erasure_period, but
+	// not for a request, because its first snapshots can carry recent deletions. Zero if unknown.
+	CreatedMs     int64 `protobuf:"varint,190,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5439,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[47]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5452,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -5425,6 +5497,13 @@ func (x *ErasureReport) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *ErasureReport) GetCreatedMs() int64 {
+	if x != nil {
+		return x.CreatedMs
+	}
+	return 0
+}
+
 // ClockHistory relates the cluster time to the elapsed time, which advances with the boot clocks of two sites while
 // control has a leader. The two are equal before the first step.
 type ClockHistory struct {
@@ -5441,7 +5520,7 @@ type ClockHistory struct {
 
 func (x *ClockHistory) Reset() {
 	*x = ClockHistory{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5532,7 @@ func (x *ClockHistory) String() string {
 func (*ClockHistory) ProtoMessage() {}
 
 func (x *ClockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[48]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5545,7 @@ func (x *ClockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockHistory.ProtoReflect.Descriptor instead.
 func (*ClockHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ClockHistory) GetElapsedMs() int64 {
@@ -5509,7 +5588,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5600,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[49]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5613,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClockStep) GetElapsedMs() int64 {
@@ -5678,7 +5757,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12.\n" +
 	"\x13rebuild_deadline_ms\x18F \x01(\x03R\x11rebuildDeadlineMs\x12+\n" +
 	"\x11feed_retention_ms\x18\x96\x01 \x01(\x03R\x0ffeedRetentionMs\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xdd\x06\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xa6\a\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -5704,12 +5783,17 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vpartitioned\x189 \x01(\bR\vpartitioned\x12\x1d\n" +
 	"\n" +
 	"down_epoch\x18: \x01(\x04R\tdownEpoch\x125\n" +
-	"\x17stop_requested_until_ms\x18; \x01(\x03R\x14stopRequestedUntilMs\".\n" +
+	"\x17stop_requested_until_ms\x18; \x01(\x03R\x14stopRequestedUntilMs\x12G\n" +
+	"\findex_stores\x18\xbe\x01 \x01(\v2#.tristore.cluster.IndexStoreHistoryR\vindexStores\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"p\n" +
+	"\aREMOVED\x10\x02\"\x8e\x01\n" +
+	"\x11IndexStoreHistory\x12(\n" +
+	"\x10current_store_id\x18\x01 \x01(\x06R\x0ecurrentStoreId\x12%\n" +
+	"\x0ereplaced_count\x18\x02 \x01(\rR\rreplacedCount\x12(\n" +
+	"\x10last_replaced_ms\x18\x03 \x01(\x03R\x0elastReplacedMs\"p\n" +
 	"\x06Binary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
@@ -6079,7 +6163,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xe8\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x88\x03\n" +
 	"\rErasureReport\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
@@ -6088,7 +6172,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"deadlineMs\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vmap_version\x189 \x01(\x04R\n" +
-	"mapVersion\"~\n" +
+	"mapVersion\x12\x1e\n" +
+	"\n" +
+	"created_ms\x18\xbe\x01 \x01(\x03R\tcreatedMs\"~\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXTENTS\x10\x00\x12\x14\n" +
 	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +
@@ -6143,7 +6229,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
 	(Versioning)(0),                 // 1: tristore.cluster.Versioning
@@ -6166,54 +6252,55 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Site)(nil),                    // 18: tristore.cluster.Site
 	(*Settings)(nil),                // 19: tristore.cluster.Settings
 	(*Node)(nil),                    // 20: tristore.cluster.Node
-	(*Binary)(nil),                  // 21: tristore.cluster.Binary
-	(*Roles)(nil),                   // 22: tristore.cluster.Roles
-	(*Drive)(nil),                   // 23: tristore.cluster.Drive
-	(*DriveReport)(nil),             // 24: tristore.cluster.DriveReport
-	(*FormerSlot)(nil),              // 25: tristore.cluster.FormerSlot
-	(*Group)(nil),                   // 26: tristore.cluster.Group
-	(*FormerDrive)(nil),             // 27: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),                // 28: tristore.cluster.SlotMove
-	(*Cell)(nil),                    // 29: tristore.cluster.Cell
-	(*Revert)(nil),                  // 30: tristore.cluster.Revert
-	(*Replacement)(nil),             // 31: tristore.cluster.Replacement
-	(*Bucket)(nil),                  // 32: tristore.cluster.Bucket
-	(*BucketAccess)(nil),            // 33: tristore.cluster.BucketAccess
-	(*PublicAccessBlock)(nil),       // 34: tristore.cluster.PublicAccessBlock
-	(*Feed)(nil),                    // 35: tristore.cluster.Feed
-	(*NotificationRule)(nil),        // 36: tristore.cluster.NotificationRule
-	(*Replication)(nil),             // 37: tristore.cluster.Replication
-	(*ReplicationRule)(nil),         // 38: tristore.cluster.ReplicationRule
-	(*Inventory)(nil),               // 39: tristore.cluster.Inventory
-	(*ObjectLockConfiguration)(nil), // 40: tristore.cluster.ObjectLockConfiguration
-	(*Tag)(nil),                     // 41: tristore.cluster.Tag
-	(*LifecycleRule)(nil),           // 42: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),               // 43: tristore.cluster.AccessKey
-	(*Role)(nil),                    // 44: tristore.cluster.Role
-	(*RevokedSubject)(nil),          // 45: tristore.cluster.RevokedSubject
-	(*Destination)(nil),             // 46: tristore.cluster.Destination
-	(*KafkaTopic)(nil),              // 47: tristore.cluster.KafkaTopic
-	(*Scope)(nil),                   // 48: tristore.cluster.Scope
-	(*Extent)(nil),                  // 49: tristore.cluster.Extent
-	(*SkippedShard)(nil),            // 50: tristore.cluster.SkippedShard
-	(*SalvagedShard)(nil),           // 51: tristore.cluster.SalvagedShard
-	(*DamageReport)(nil),            // 52: tristore.cluster.DamageReport
-	(*GroupSummary)(nil),            // 53: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),             // 54: tristore.cluster.ExtentClass
-	(*Locator)(nil),                 // 55: tristore.cluster.Locator
-	(*ExtentBytes)(nil),             // 56: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),           // 57: tristore.cluster.ErasureReport
-	(*ClockHistory)(nil),            // 58: tristore.cluster.ClockHistory
-	(*ClockStep)(nil),               // 59: tristore.cluster.ClockStep
+	(*IndexStoreHistory)(nil),       // 21: tristore.cluster.IndexStoreHistory
+	(*Binary)(nil),                  // 22: tristore.cluster.Binary
+	(*Roles)(nil),                   // 23: tristore.cluster.Roles
+	(*Drive)(nil),                   // 24: tristore.cluster.Drive
+	(*DriveReport)(nil),             // 25: tristore.cluster.DriveReport
+	(*FormerSlot)(nil),              // 26: tristore.cluster.FormerSlot
+	(*Group)(nil),                   // 27: tristore.cluster.Group
+	(*FormerDrive)(nil),             // 28: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),                // 29: tristore.cluster.SlotMove
+	(*Cell)(nil),                    // 30: tristore.cluster.Cell
+	(*Revert)(nil),                  // 31: tristore.cluster.Revert
+	(*Replacement)(nil),             // 32: tristore.cluster.Replacement
+	(*Bucket)(nil),                  // 33: tristore.cluster.Bucket
+	(*BucketAccess)(nil),            // 34: tristore.cluster.BucketAccess
+	(*PublicAccessBlock)(nil),       // 35: tristore.cluster.PublicAccessBlock
+	(*Feed)(nil),                    // 36: tristore.cluster.Feed
+	(*NotificationRule)(nil),        // 37: tristore.cluster.NotificationRule
+	(*Replication)(nil),             // 38: tristore.cluster.Replication
+	(*ReplicationRule)(nil),         // 39: tristore.cluster.ReplicationRule
+	(*Inventory)(nil),               // 40: tristore.cluster.Inventory
+	(*ObjectLockConfiguration)(nil), // 41: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 42: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 43: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 44: tristore.cluster.AccessKey
+	(*Role)(nil),                    // 45: tristore.cluster.Role
+	(*RevokedSubject)(nil),          // 46: tristore.cluster.RevokedSubject
+	(*Destination)(nil),             // 47: tristore.cluster.Destination
+	(*KafkaTopic)(nil),              // 48: tristore.cluster.KafkaTopic
+	(*Scope)(nil),                   // 49: tristore.cluster.Scope
+	(*Extent)(nil),                  // 50: tristore.cluster.Extent
+	(*SkippedShard)(nil),            // 51: tristore.cluster.SkippedShard
+	(*SalvagedShard)(nil),           // 52: tristore.cluster.SalvagedShard
+	(*DamageReport)(nil),            // 53: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),            // 54: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 55: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 56: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 57: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 58: tristore.cluster.ErasureReport
+	(*ClockHistory)(nil),            // 59: tristore.cluster.ClockHistory
+	(*ClockStep)(nil),               // 60: tristore.cluster.ClockStep
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	14, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
 	20, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	23, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	26, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	29, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	32, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	43, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	24, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	27, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	30, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	33, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	44, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	11, // 7: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
 	13, // 8: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
 	12, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
@@ -6221,54 +6308,55 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	19, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	17, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
 	16, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	58, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
+	59, // 14: tristore.cluster.Header.clock_history:type_name -> tristore.cluster.ClockHistory
 	15, // 15: tristore.cluster.Header.quarantine_holds:type_name -> tristore.cluster.QuarantineHold
-	22, // 16: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	23, // 16: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	3,  // 17: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	21, // 18: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	4,  // 19: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	25, // 20: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
-	5,  // 21: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	28, // 22: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	27, // 23: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	31, // 24: tristore.cluster.Cell.replacements:type_name -> tristore.cluster.Replacement
-	30, // 25: tristore.cluster.Cell.reverts:type_name -> tristore.cluster.Revert
-	6,  // 26: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	1,  // 27: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	42, // 28: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	41, // 29: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	40, // 30: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
-	35, // 31: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
-	36, // 32: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
-	37, // 33: tristore.cluster.Bucket.replication:type_name -> tristore.cluster.Replication
-	39, // 34: tristore.cluster.Bucket.inventories:type_name -> tristore.cluster.Inventory
-	33, // 35: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
-	34, // 36: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
-	38, // 37: tristore.cluster.Replication.rules:type_name -> tristore.cluster.ReplicationRule
-	42, // 38: tristore.cluster.ReplicationRule.filter:type_name -> tristore.cluster.LifecycleRule
-	7,  // 39: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
-	0,  // 40: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
-	41, // 41: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	48, // 42: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	46, // 43: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
-	44, // 44: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
-	45, // 45: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
-	47, // 46: tristore.cluster.Destination.kafka:type_name -> tristore.cluster.KafkaTopic
-	8,  // 47: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	2,  // 48: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	52, // 49: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
-	51, // 50: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
-	50, // 51: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
-	54, // 52: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	8,  // 53: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	2,  // 54: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	9,  // 55: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	59, // 56: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	22, // 18: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	21, // 19: tristore.cluster.Node.index_stores:type_name -> tristore.cluster.IndexStoreHistory
+	4,  // 20: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	26, // 21: tristore.cluster.DriveReport.former_slots:type_name -> tristore.cluster.FormerSlot
+	5,  // 22: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	29, // 23: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	28, // 24: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	32, // 25: tristore.cluster.Cell.replacements:type_name -> tristore.cluster.Replacement
+	31, // 26: tristore.cluster.Cell.reverts:type_name -> tristore.cluster.Revert
+	6,  // 27: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	1,  // 28: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	43, // 29: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	42, // 30: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	41, // 31: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	36, // 32: tristore.cluster.Bucket.feed:type_name -> tristore.cluster.Feed
+	37, // 33: tristore.cluster.Bucket.notification_rules:type_name -> tristore.cluster.NotificationRule
+	38, // 34: tristore.cluster.Bucket.replication:type_name -> tristore.cluster.Replication
+	40, // 35: tristore.cluster.Bucket.inventories:type_name -> tristore.cluster.Inventory
+	34, // 36: tristore.cluster.Bucket.access:type_name -> tristore.cluster.BucketAccess
+	35, // 37: tristore.cluster.BucketAccess.public_access_block:type_name -> tristore.cluster.PublicAccessBlock
+	39, // 38: tristore.cluster.Replication.rules:type_name -> tristore.cluster.ReplicationRule
+	43, // 39: tristore.cluster.ReplicationRule.filter:type_name -> tristore.cluster.LifecycleRule
+	7,  // 40: tristore.cluster.Inventory.format:type_name -> tristore.cluster.Inventory.Format
+	0,  // 41: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	42, // 42: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	49, // 43: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	47, // 44: tristore.cluster.AccessKey.destination:type_name -> tristore.cluster.Destination
+	45, // 45: tristore.cluster.AccessKey.role:type_name -> tristore.cluster.Role
+	46, // 46: tristore.cluster.AccessKey.revoked_subjects:type_name -> tristore.cluster.RevokedSubject
+	48, // 47: tristore.cluster.Destination.kafka:type_name -> tristore.cluster.KafkaTopic
+	8,  // 48: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 49: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	53, // 50: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	52, // 51: tristore.cluster.Extent.salvaged_shards:type_name -> tristore.cluster.SalvagedShard
+	51, // 52: tristore.cluster.Extent.skipped_shards:type_name -> tristore.cluster.SkippedShard
+	55, // 53: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	8,  // 54: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 55: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	9,  // 56: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	60, // 57: tristore.cluster.ClockHistory.steps:type_name -> tristore.cluster.ClockStep
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -6276,16 +6364,16 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_cluster_clusterpb_cluster_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

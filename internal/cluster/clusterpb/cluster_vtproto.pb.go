@@ -397,6 +397,7 @@ func (m *Node) CloneVT() *Node {
 	r.Partitioned = m.Partitioned
 	r.DownEpoch = m.DownEpoch
 	r.StopRequestedUntilMs = m.StopRequestedUntilMs
+	r.IndexStores = m.IndexStores.CloneVT()
 	if rhs := m.WithdrawnCertificateIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -410,6 +411,25 @@ func (m *Node) CloneVT() *Node {
 }
 
 func (m *Node) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IndexStoreHistory) CloneVT() *IndexStoreHistory {
+	if m == nil {
+		return (*IndexStoreHistory)(nil)
+	}
+	r := new(IndexStoreHistory)
+	r.CurrentStoreId = m.CurrentStoreId
+	r.ReplacedCount = m.ReplacedCount
+	r.LastReplacedMs = m.LastReplacedMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IndexStoreHistory) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1440,6 +1460,7 @@ func (m *ErasureReport) CloneVT() *ErasureReport {
 	r.DeadlineMs = m.DeadlineMs
 	r.Detail = m.Detail
 	r.MapVersion = m.MapVersion
+	r.CreatedMs = m.CreatedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2185,11 +2206,39 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.StopRequestedUntilMs != that.StopRequestedUntilMs {
 		return false
 	}
+	if !this.IndexStores.EqualVT(that.IndexStores) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Node) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Node)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IndexStoreHistory) EqualVT(that *IndexStoreHistory) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.CurrentStoreId != that.CurrentStoreId {
+		return false
+	}
+	if this.ReplacedCount != that.ReplacedCount {
+		return false
+	}
+	if this.LastReplacedMs != that.LastReplacedMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IndexStoreHistory) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IndexStoreHistory)
 	if !ok {
 		return false
 	}
@@ -3871,6 +3920,9 @@ func (this *ErasureReport) EqualVT(that *ErasureReport) bool {
 	if this.MapVersion != that.MapVersion {
 		return false
 	}
+	if this.CreatedMs != that.CreatedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5074,6 +5126,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexStores != nil {
+		size, err := m.IndexStores.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.StopRequestedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopRequestedUntilMs))
 		i--
@@ -5236,6 +5300,55 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IndexStoreHistory) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IndexStoreHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IndexStoreHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastReplacedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReplacedMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ReplacedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.CurrentStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CurrentStoreId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -8431,6 +8544,13 @@ func (m *ErasureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreatedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
 		i--
@@ -9103,6 +9223,29 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.StopRequestedUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopRequestedUntilMs))
+	}
+	if m.IndexStores != nil {
+		l = m.IndexStores.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IndexStoreHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CurrentStoreId != 0 {
+		n += 9
+	}
+	if m.ReplacedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedCount))
+	}
+	if m.LastReplacedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastReplacedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10397,6 +10540,9 @@ func (m *ErasureReport) SizeVT() (n int) {
 	}
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.CreatedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13832,6 +13978,141 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StopRequestedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexStores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IndexStores == nil {
+				m.IndexStores = &IndexStoreHistory{}
+			}
+			if err := m.IndexStores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IndexStoreHistory) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IndexStoreHistory: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IndexStoreHistory: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentStoreId", wireType)
+			}
+			m.CurrentStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CurrentStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedCount", wireType)
+			}
+			m.ReplacedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReplacedMs", wireType)
+			}
+			m.LastReplacedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReplacedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22062,6 +22343,25 @@ func (m *ErasureReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedMs", wireType)
+			}
+			m.CreatedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

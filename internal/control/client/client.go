@@ -73,6 +73,8 @@ type Report struct {
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	IndexSpace                   *controlpb.IndexSpace
+	IndexStore                   *controlpb.IndexStoreReport
+	S3Certificate                *controlpb.CertificateValidity
 	Contradiction                controlpb.Contradiction
 	Keys                         *controlpb.KeyReport
 	PartialProgress              *controlpb.PartialProgress

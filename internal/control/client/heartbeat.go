@@ -111,6 +111,8 @@ func (c *Client) sendHeartbeat() error {
 		request.Drives = report.Drives
 		request.Keys = report.Keys
 		request.IndexSpace = report.IndexSpace
+		request.IndexStore = report.IndexStore
+		request.S3Certificate = report.S3Certificate
 		request.JobFailures = report.JobFailures
 		request.SlowSites = report.SlowSites
 		if c.Map().Supports(release.SlowNodeReports) {

@@ -186,7 +186,7 @@ func (x OverdueWork_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OverdueWork_Kind.Descriptor instead.
 func (OverdueWork_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -1334,19 +1334,21 @@ type HeartbeatRequest struct {
 	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
 	// The sum of the steps of the wall clock since the sender started, or since that clock last agreed with the cluster time.
-	WallClockStepNs  int64            `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
-	NeedsMapSource   bool             `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"`   // As in MapRequest.
-	BootClockNs      *int64           `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`     // From an origin that is fixed for writer_id. Absent before release 0.4.0.
-	MeasuredTimeNs   int64            `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"` // The last one of a MapResponse plus the boot clock since then, or zero.
-	SlowSites        []uint32         `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`             // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
-	SlowNodeIds      []uint32         `protobuf:"varint,105,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`    // Those that answer the sender's reads or writes of objects late (release.SlowNodeReports).
-	JobFailures      []string         `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`               // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
-	Partitioned      bool             `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
-	PartialProgress  *PartialProgress `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
-	HasRecoveryFence bool             `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
-	HasWrittenSpare  bool             `protobuf:"varint,181,opt,name=has_written_spare,json=hasWrittenSpare,proto3" json:"has_written_spare,omitempty"`   // A spare extent of writer_id has taken appends, and has no seal. False before release 0.6.0.
-	IndexSpace       *IndexSpace      `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
-	Keys             *KeyReport       `protobuf:"bytes,76,opt,name=keys,proto3" json:"keys,omitempty"`                                                    // From gateway and control nodes.
+	WallClockStepNs  int64                `protobuf:"zigzag64,42,opt,name=wall_clock_step_ns,json=wallClockStepNs,proto3" json:"wall_clock_step_ns,omitempty"`
+	NeedsMapSource   bool                 `protobuf:"varint,72,opt,name=needs_map_source,json=needsMapSource,proto3" json:"needs_map_source,omitempty"`   // As in MapRequest.
+	BootClockNs      *int64               `protobuf:"fixed64,71,opt,name=boot_clock_ns,json=bootClockNs,proto3,oneof" json:"boot_clock_ns,omitempty"`     // From an origin that is fixed for writer_id. Absent before release 0.4.0.
+	MeasuredTimeNs   int64                `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"` // The last one of a MapResponse plus the boot clock since then, or zero.
+	SlowSites        []uint32             `protobuf:"varint,85,rep,packed,name=slow_sites,json=slowSites,proto3" json:"slow_sites,omitempty"`             // Those that the sender's reads or writes of objects avoid. Empty before release 0.5.0.
+	SlowNodeIds      []uint32             `protobuf:"varint,105,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`    // Those that answer the sender's reads or writes of objects late (release.SlowNodeReports).
+	JobFailures      []string             `protobuf:"bytes,95,rep,name=job_failures,json=jobFailures,proto3" json:"job_failures,omitempty"`               // The background jobs that keep failing, each with its last error. Empty before release 0.5.0.
+	Partitioned      bool                 `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
+	PartialProgress  *PartialProgress     `protobuf:"bytes,70,opt,name=partial_progress,json=partialProgress,proto3" json:"partial_progress,omitempty"`
+	HasRecoveryFence bool                 `protobuf:"varint,75,opt,name=has_recovery_fence,json=hasRecoveryFence,proto3" json:"has_recovery_fence,omitempty"` // A drive of the node has a fence of a recovery that has not replaced control.
+	HasWrittenSpare  bool                 `protobuf:"varint,181,opt,name=has_written_spare,json=hasWrittenSpare,proto3" json:"has_written_spare,omitempty"`   // A spare extent of writer_id has taken appends, and has no seal. False before release 0.6.0.
+	IndexSpace       *IndexSpace          `protobuf:"bytes,60,opt,name=index_space,json=indexSpace,proto3" json:"index_space,omitempty"`                      // Absent while no store is open, and before release 0.4.0.
+	Keys             *KeyReport           `protobuf:"bytes,76,opt,name=keys,proto3" json:"keys,omitempty"`                                                    // From gateway and control nodes.
+	IndexStore       *IndexStoreReport    `protobuf:"bytes,190,opt,name=index_store,json=indexStore,proto3" json:"index_store,omitempty"`                     // Absent until the store has opened, and before release 0.6.0.
+	S3Certificate    *CertificateValidity `protobuf:"bytes,191,opt,name=s3_certificate,json=s3Certificate,proto3" json:"s3_certificate,omitempty"`            // From a gateway with HTTPS. Absent before release 0.6.0.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1598,6 +1600,125 @@ func (x *HeartbeatRequest) GetKeys() *KeyReport {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetIndexStore() *IndexStoreReport {
+	if x != nil {
+		return x.IndexStore
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetS3Certificate() *CertificateValidity {
+	if x != nil {
+		return x.S3Certificate
+	}
+	return nil
+}
+
+type IndexStoreReport struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	StoreId           uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	HasSetAsideStores bool                   `protobuf:"varint,2,opt,name=has_set_aside_stores,json=hasSetAsideStores,proto3" json:"has_set_aside_stores,omitempty"` // When it opened, the index directory held earlier stores, which the node erases.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *IndexStoreReport) Reset() {
+	*x = IndexStoreReport{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStoreReport) ProtoMessage() {}
+
+func (x *IndexStoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStoreReport.ProtoReflect.Descriptor instead.
+func (*IndexStoreReport) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IndexStoreReport) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *IndexStoreReport) GetHasSetAsideStores() bool {
+	if x != nil {
+		return x.HasSetAsideStores
+	}
+	return false
+}
+
+// CertificateValidity is the period, in Unix time, in which clients accept a certificate.
+type CertificateValidity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NotBeforeMs   int64                  `protobuf:"varint,1,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	NotAfterMs    int64                  `protobuf:"varint,2,opt,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateValidity) Reset() {
+	*x = CertificateValidity{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateValidity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateValidity) ProtoMessage() {}
+
+func (x *CertificateValidity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateValidity.ProtoReflect.Descriptor instead.
+func (*CertificateValidity) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CertificateValidity) GetNotBeforeMs() int64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
+}
+
+func (x *CertificateValidity) GetNotAfterMs() int64 {
+	if x != nil {
+		return x.NotAfterMs
+	}
+	return 0
+}
+
 type MapRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1610,7 +1731,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1743,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1756,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -1687,7 +1808,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1820,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1833,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1804,7 +1925,7 @@ type RewriteRequest struct {
 
 func (x *RewriteRequest) Reset() {
 	*x = RewriteRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1937,7 @@ func (x *RewriteRequest) String() string {
 func (*RewriteRequest) ProtoMessage() {}
 
 func (x *RewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1950,7 @@ func (x *RewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewriteRequest.ProtoReflect.Descriptor instead.
 func (*RewriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RewriteRequest) GetClusterId() uint64 {
@@ -1868,7 +1989,7 @@ type RewriteLease struct {
 
 func (x *RewriteLease) Reset() {
 	*x = RewriteLease{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2001,7 @@ func (x *RewriteLease) String() string {
 func (*RewriteLease) ProtoMessage() {}
 
 func (x *RewriteLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2014,7 @@ func (x *RewriteLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewriteLease.ProtoReflect.Descriptor instead.
 func (*RewriteLease) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RewriteLease) GetInputs() []*clusterpb.Extent {
@@ -1952,7 +2073,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2085,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2098,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -2032,7 +2153,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2165,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2178,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -2083,7 +2204,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2216,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2229,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -2143,7 +2264,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2276,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2289,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -2289,7 +2410,7 @@ type OverdueWork struct {
 
 func (x *OverdueWork) Reset() {
 	*x = OverdueWork{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2422,7 @@ func (x *OverdueWork) String() string {
 func (*OverdueWork) ProtoMessage() {}
 
 func (x *OverdueWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2435,7 @@ func (x *OverdueWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueWork.ProtoReflect.Descriptor instead.
 func (*OverdueWork) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OverdueWork) GetKind() OverdueWork_Kind {
@@ -2356,7 +2477,7 @@ type OpenEpochs struct {
 
 func (x *OpenEpochs) Reset() {
 	*x = OpenEpochs{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2489,7 @@ func (x *OpenEpochs) String() string {
 func (*OpenEpochs) ProtoMessage() {}
 
 func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2502,7 @@ func (x *OpenEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpochs.ProtoReflect.Descriptor instead.
 func (*OpenEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenEpochs) GetOldest() uint64 {
@@ -2409,7 +2530,7 @@ type PartialProgress struct {
 
 func (x *PartialProgress) Reset() {
 	*x = PartialProgress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2542,7 @@ func (x *PartialProgress) String() string {
 func (*PartialProgress) ProtoMessage() {}
 
 func (x *PartialProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2555,7 @@ func (x *PartialProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialProgress.ProtoReflect.Descriptor instead.
 func (*PartialProgress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartialProgress) GetRepairedBlocks() uint64 {
@@ -2463,7 +2584,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2596,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2609,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2530,7 +2651,7 @@ type KeyReport struct {
 
 func (x *KeyReport) Reset() {
 	*x = KeyReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2663,7 @@ func (x *KeyReport) String() string {
 func (*KeyReport) ProtoMessage() {}
 
 func (x *KeyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2676,7 @@ func (x *KeyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReport.ProtoReflect.Descriptor instead.
 func (*KeyReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyReport) GetMasterKeyIds() []uint64 {
@@ -2684,8 +2805,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x02 \x01(\x04R\n" +
 	"storeBytes\x12&\n" +
 	"\x0flow_duration_ms\x18\x03 \x01(\x03R\rlowDurationMs\x12.\n" +
-	"\x13index_replica_count\x18n \x01(\rR\x11indexReplicaCount\"\xf1\n" +
-	"\n" +
+	"\x13index_replica_count\x18n \x01(\rR\x11indexReplicaCount\"\x86\f\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2725,8 +2845,18 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x11has_written_spare\x18\xb5\x01 \x01(\bR\x0fhasWrittenSpare\x12=\n" +
 	"\vindex_space\x18< \x01(\v2\x1c.tristore.control.IndexSpaceR\n" +
 	"indexSpace\x12/\n" +
-	"\x04keys\x18L \x01(\v2\x1b.tristore.control.KeyReportR\x04keysB\x10\n" +
-	"\x0e_boot_clock_ns\"\x9a\x01\n" +
+	"\x04keys\x18L \x01(\v2\x1b.tristore.control.KeyReportR\x04keys\x12D\n" +
+	"\vindex_store\x18\xbe\x01 \x01(\v2\".tristore.control.IndexStoreReportR\n" +
+	"indexStore\x12M\n" +
+	"\x0es3_certificate\x18\xbf\x01 \x01(\v2%.tristore.control.CertificateValidityR\rs3CertificateB\x10\n" +
+	"\x0e_boot_clock_ns\"^\n" +
+	"\x10IndexStoreReport\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12/\n" +
+	"\x14has_set_aside_stores\x18\x02 \x01(\bR\x11hasSetAsideStores\"[\n" +
+	"\x13CertificateValidity\x12\"\n" +
+	"\rnot_before_ms\x18\x01 \x01(\x03R\vnotBeforeMs\x12 \n" +
+	"\fnot_after_ms\x18\x02 \x01(\x03R\n" +
+	"notAfterMs\"\x9a\x01\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
@@ -2853,7 +2983,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),                   // 0: tristore.control.Contradiction
 	(Result_Code)(0),                     // 1: tristore.control.Result.Code
@@ -2873,70 +3003,74 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*FindLeaderResponse)(nil),           // 15: tristore.control.FindLeaderResponse
 	(*IndexSpace)(nil),                   // 16: tristore.control.IndexSpace
 	(*HeartbeatRequest)(nil),             // 17: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),                   // 18: tristore.control.MapRequest
-	(*MapResponse)(nil),                  // 19: tristore.control.MapResponse
-	(*RewriteRequest)(nil),               // 20: tristore.control.RewriteRequest
-	(*RewriteLease)(nil),                 // 21: tristore.control.RewriteLease
-	(*ExtentsRequest)(nil),               // 22: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),              // 23: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),                // 24: tristore.control.StatusRequest
-	(*Status)(nil),                       // 25: tristore.control.Status
-	(*OverdueWork)(nil),                  // 26: tristore.control.OverdueWork
-	(*OpenEpochs)(nil),                   // 27: tristore.control.OpenEpochs
-	(*PartialProgress)(nil),              // 28: tristore.control.PartialProgress
-	(*NodeStatus)(nil),                   // 29: tristore.control.NodeStatus
-	(*KeyReport)(nil),                    // 30: tristore.control.KeyReport
-	nil,                                  // 31: tristore.control.Status.OpenEpochsEntry
-	(*clusterpb.MapUpdate)(nil),          // 32: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),             // 33: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),        // 34: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),               // 35: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),        // 36: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil),      // 37: tristore.cluster.ErasureReport
-	(*replicationpb.SyncCounterSet)(nil), // 38: tristore.replication.SyncCounterSet
-	(clusterpb.RepackReason)(0),          // 39: tristore.cluster.RepackReason
-	(*clusterpb.GroupSummary)(nil),       // 40: tristore.cluster.GroupSummary
+	(*IndexStoreReport)(nil),             // 18: tristore.control.IndexStoreReport
+	(*CertificateValidity)(nil),          // 19: tristore.control.CertificateValidity
+	(*MapRequest)(nil),                   // 20: tristore.control.MapRequest
+	(*MapResponse)(nil),                  // 21: tristore.control.MapResponse
+	(*RewriteRequest)(nil),               // 22: tristore.control.RewriteRequest
+	(*RewriteLease)(nil),                 // 23: tristore.control.RewriteLease
+	(*ExtentsRequest)(nil),               // 24: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),              // 25: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),                // 26: tristore.control.StatusRequest
+	(*Status)(nil),                       // 27: tristore.control.Status
+	(*OverdueWork)(nil),                  // 28: tristore.control.OverdueWork
+	(*OpenEpochs)(nil),                   // 29: tristore.control.OpenEpochs
+	(*PartialProgress)(nil),              // 30: tristore.control.PartialProgress
+	(*NodeStatus)(nil),                   // 31: tristore.control.NodeStatus
+	(*KeyReport)(nil),                    // 32: tristore.control.KeyReport
+	nil,                                  // 33: tristore.control.Status.OpenEpochsEntry
+	(*clusterpb.MapUpdate)(nil),          // 34: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),             // 35: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),        // 36: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),               // 37: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),        // 38: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil),      // 39: tristore.cluster.ErasureReport
+	(*replicationpb.SyncCounterSet)(nil), // 40: tristore.replication.SyncCounterSet
+	(clusterpb.RepackReason)(0),          // 41: tristore.cluster.RepackReason
+	(*clusterpb.GroupSummary)(nil),       // 42: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	32, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	34, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	8,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	33, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	33, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	35, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	35, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	10, // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
 	9,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
 	5,  // 6: tristore.control.Command.record_time:type_name -> tristore.control.TimeRecord
 	4,  // 7: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
-	34, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	36, // 8: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	11, // 9: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	1,  // 10: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	33, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	35, // 11: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	14, // 12: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	35, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	36, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	37, // 13: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	38, // 14: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 15: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	37, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	28, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
+	39, // 16: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	30, // 17: tristore.control.HeartbeatRequest.partial_progress:type_name -> tristore.control.PartialProgress
 	16, // 18: tristore.control.HeartbeatRequest.index_space:type_name -> tristore.control.IndexSpace
-	30, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
-	14, // 20: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	38, // 21: tristore.control.MapResponse.sync_counters:type_name -> tristore.replication.SyncCounterSet
-	39, // 22: tristore.control.RewriteRequest.excluded_reasons:type_name -> tristore.cluster.RepackReason
-	33, // 23: tristore.control.RewriteLease.inputs:type_name -> tristore.cluster.Extent
-	39, // 24: tristore.control.RewriteLease.reason:type_name -> tristore.cluster.RepackReason
-	33, // 25: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	40, // 26: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	29, // 27: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	28, // 28: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
-	31, // 29: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
-	26, // 30: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
-	2,  // 31: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
-	17, // 32: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	27, // 33: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 19: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
+	18, // 20: tristore.control.HeartbeatRequest.index_store:type_name -> tristore.control.IndexStoreReport
+	19, // 21: tristore.control.HeartbeatRequest.s3_certificate:type_name -> tristore.control.CertificateValidity
+	14, // 22: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	40, // 23: tristore.control.MapResponse.sync_counters:type_name -> tristore.replication.SyncCounterSet
+	41, // 24: tristore.control.RewriteRequest.excluded_reasons:type_name -> tristore.cluster.RepackReason
+	35, // 25: tristore.control.RewriteLease.inputs:type_name -> tristore.cluster.Extent
+	41, // 26: tristore.control.RewriteLease.reason:type_name -> tristore.cluster.RepackReason
+	35, // 27: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	42, // 28: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	31, // 29: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	30, // 30: tristore.control.Status.partial_progress:type_name -> tristore.control.PartialProgress
+	33, // 31: tristore.control.Status.open_epochs:type_name -> tristore.control.Status.OpenEpochsEntry
+	28, // 32: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
+	2,  // 33: tristore.control.OverdueWork.kind:type_name -> tristore.control.OverdueWork.Kind
+	17, // 34: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	29, // 35: tristore.control.Status.OpenEpochsEntry.value:type_name -> tristore.control.OpenEpochs
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2957,14 +3091,14 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_RevokeKeys)(nil),
 	}
 	file_internal_control_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -21,6 +22,11 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		if mountPoint := observed.Heartbeat.GetIndexMountPoint(); next != nil && mountPoint != "" && mountPoint != next.IndexMountPoint {
 			next = next.CloneVT()
 			next.IndexMountPoint = mountPoint
+		}
+		if report := o.getCurrentHeartbeat(nodeID).GetIndexStore(); next != nil && report != nil &&
+			report.StoreId != next.IndexStores.GetCurrentStoreId() && o.Map.Supports(release.IndexStoreHistories) {
+			next = next.CloneVT()
+			next.IndexStores = recordIndexStore(next.IndexStores, report, o.NowMs)
 		}
 		if issuedMs := observed.Heartbeat.GetCertificateIssuedMs(); next != nil && issuedMs > next.CertificateFloorMs {
 			next = next.CloneVT()
@@ -44,6 +50,15 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		}
 	}
 	return changed
+}
+
+// recordIndexStore returns history, which may be nil, after the report of another store.
+func recordIndexStore(history *clusterpb.IndexStoreHistory, report *controlpb.IndexStoreReport, nowMs int64) *clusterpb.IndexStoreHistory {
+	next := &clusterpb.IndexStoreHistory{CurrentStoreId: report.StoreId, ReplacedCount: history.GetReplacedCount(), LastReplacedMs: history.GetLastReplacedMs()}
+	if history != nil && !report.HasSetAsideStores {
+		next.ReplacedCount, next.LastReplacedMs = next.ReplacedCount+1, nowMs
+	}
+	return next
 }
 
 // RecordDownEpoch extends changedNodes, which must be committed together with the start of epoch, by the nodes that have
@@ -72,6 +87,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.StopRequestedUntilMs = current.GetStopRequestedUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
+	merged.IndexStores = current.GetIndexStores().CloneVT()
 	merged.CertificateFloorMs = current.GetCertificateFloorMs()
 	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
 	if replacedID := cluster.GetLastCertificateID(current); merged.CertificateId != 0 && replacedID != merged.CertificateId {

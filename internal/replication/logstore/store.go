@@ -42,6 +42,7 @@ type Store struct {
 	config   Config
 	database *pebble.DB
 	id       uint64
+	isNew    bool
 	filters  filterBudget
 	skips    *skipBudget
 	// users counts the views and other uses of the database by the application.
@@ -71,6 +72,7 @@ func (s *Store) loadIdentity() error {
 			FormatVersion: storeFormatVersion, NodeId: nodeID, StoreId: max(rand.Uint64(), 1),
 			ClusterId: s.config.Owner.ClusterID, ApplicationName: s.config.Name,
 		}
+		s.isNew = true
 		err = s.writeIdentity(key, identity)
 	}
 	switch {
@@ -122,6 +124,9 @@ func (s *Store) Commit(batch *Batch, options *pebble.WriteOptions) error {
 
 // ID returns the random identity that the store received when it was created.
 func (s *Store) ID() uint64 { return s.id }
+
+// IsNew reports whether Open has created the store.
+func (s *Store) IsNew() bool { return s.isNew }
 
 // NewBatch returns a batch for the rows of descriptor, which is nil for the host's own rows.
 func (s *Store) NewBatch(descriptor *Descriptor) *Batch { return newBatch(s.database, descriptor) }

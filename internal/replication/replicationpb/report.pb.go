@@ -513,8 +513,10 @@ type ErasureTimes struct {
 	StartedMs int64 `protobuf:"varint,1,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// The store's files hold nothing that was deleted before this time. Zero before the first purge.
 	ErasedBeforeMs int64 `protobuf:"varint,2,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The process that set started_ms had created the store. It needs release.IndexStoreHistories.
+	HasStartedEmpty bool `protobuf:"varint,3,opt,name=has_started_empty,json=hasStartedEmpty,proto3" json:"has_started_empty,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ErasureTimes) Reset() {
@@ -559,6 +561,13 @@ func (x *ErasureTimes) GetErasedBeforeMs() int64 {
 		return x.ErasedBeforeMs
 	}
 	return 0
+}
+
+func (x *ErasureTimes) GetHasStartedEmpty() bool {
+	if x != nil {
+		return x.HasStartedEmpty
+	}
+	return false
 }
 
 var File_internal_replication_replicationpb_report_proto protoreflect.FileDescriptor
@@ -609,11 +618,12 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\n" +
 	"UNVERIFIED\x10\x05\x12\x0e\n" +
 	"\n" +
-	"LEADERLESS\x10\x06\"W\n" +
+	"LEADERLESS\x10\x06\"\x83\x01\n" +
 	"\fErasureTimes\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x01 \x01(\x03R\tstartedMs\x12(\n" +
-	"\x10erased_before_ms\x18\x02 \x01(\x03R\x0eerasedBeforeMsBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\x10erased_before_ms\x18\x02 \x01(\x03R\x0eerasedBeforeMs\x12*\n" +
+	"\x11has_started_empty\x18\x03 \x01(\bR\x0fhasStartedEmptyBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_report_proto_rawDescOnce sync.Once

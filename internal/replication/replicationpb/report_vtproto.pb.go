@@ -195,6 +195,7 @@ func (m *ErasureTimes) CloneVT() *ErasureTimes {
 	r := new(ErasureTimes)
 	r.StartedMs = m.StartedMs
 	r.ErasedBeforeMs = m.ErasedBeforeMs
+	r.HasStartedEmpty = m.HasStartedEmpty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -474,6 +475,9 @@ func (this *ErasureTimes) EqualVT(that *ErasureTimes) bool {
 		return false
 	}
 	if this.ErasedBeforeMs != that.ErasedBeforeMs {
+		return false
+	}
+	if this.HasStartedEmpty != that.HasStartedEmpty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -913,6 +917,16 @@ func (m *ErasureTimes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasStartedEmpty {
+		i--
+		if m.HasStartedEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ErasedBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeMs))
 		i--
@@ -1089,6 +1103,9 @@ func (m *ErasureTimes) SizeVT() (n int) {
 	}
 	if m.ErasedBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
+	}
+	if m.HasStartedEmpty {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2045,6 +2062,26 @@ func (m *ErasureTimes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStartedEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStartedEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
