@@ -8,8 +8,16 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
+
+const day = 24 * time.Hour
+
+// setCertificate takes the bounds of the validity relative to the present.
+func (m *model) setCertificate(start, end time.Duration) {
+	m.Status.Nodes[14].LastHeartbeat.S3Certificate = &controlpb.CertificateValidity{NotBeforeMs: m.Now.Add(start).UnixMilli(), NotAfterMs: m.Now.Add(end).UnixMilli()}
+}
 
 func TestFindings(t *testing.T) {
 	for _, test := range []struct {
@@ -30,6 +38,11 @@ func TestFindings(t *testing.T) {
 		{func(m *model) {
 			m.Status.Nodes[14].LastHeartbeat.JobFailures = []string{"abort abandoned uploads: timeout"}
 		}, "JOB_FAILING", 4},
+		{func(m *model) { m.setCertificate(-90*day, -time.Second) }, "CERTIFICATE_INVALID", 4},
+		{func(m *model) { m.setCertificate(time.Hour, 90*day) }, "CERTIFICATE_INVALID", 4},
+		{func(m *model) { m.setCertificate(-300*day, 13*day) }, "CERTIFICATE_EXPIRING", 4},
+		{func(m *model) { m.setCertificate(-300*day, 15*day) }, "", 4},
+		{func(m *model) { m.setCertificate(-4*day, 2*day) }, "", 4},
 		{func(m *model) { m.addPendingConfiguration(time.Minute) }, "", 4},
 		{func(m *model) { m.addPendingConfiguration(time.Hour) }, "JOB_FAILING", 4},
 		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
