@@ -73,7 +73,11 @@ func printErasure(output io.Writer, erasure adminapi.Erasure) {
 	if len(erasure.Remaining) == 0 {
 		fmt.Fprintf(output, "The objects deleted before %s are erased from the cluster's drives.\n", deletedBefore)
 	}
-	printErasureLocations(output, "Objects deleted before "+deletedBefore+" may remain in:", erasure.Remaining)
+	heading := "Objects deleted before " + deletedBefore + " may remain in:"
+	if !erasure.Requested && !erasure.Overdue {
+		heading = "No erasure is requested, and no location reports a late one. These have yet to confirm that they hold nothing deleted before " + deletedBefore + ":"
+	}
+	printErasureLocations(output, heading, erasure.Remaining)
 	printErasureLocations(output, "\nThe cluster cannot erase these. Wipe or destroy them:", erasure.Removed)
 	printErasureLocations(output, "\nThe erasure does not cover these copies:", erasure.Copies)
 }

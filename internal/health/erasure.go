@@ -32,6 +32,10 @@ func (l erasureLocation) getErasedBeforeMs() int64 {
 	return l.report.GetErasedBeforeMs()
 }
 
+func (l erasureLocation) isOverdue(now time.Time) bool {
+	return l.report.GetDeadlineMs() != 0 && l.report.GetDeadlineMs() < now.UnixMilli()
+}
+
 func (l erasureLocation) describe() adminapi.ErasureLocation {
 	detail := cmp.Or(l.report.GetDetail(), "not examined yet")
 	if l.node == nil || l.node.Down {
@@ -95,7 +99,7 @@ func (s *Snapshot) listFeedLocations() []erasureLocation {
 // addErasureFindings leaves the locations without a report to the findings for their nodes.
 func (s *Snapshot) addErasureFindings(findings *findingList) {
 	for _, location := range append(s.listErasureLocations(), s.listFeedLocations()...) {
-		if deadlineMs := location.report.GetDeadlineMs(); deadlineMs != 0 && deadlineMs < s.Now.UnixMilli() {
+		if location.isOverdue(s.Now) {
 			described := location.describe()
 			findings.add(erasureOverdue, "%s of %s: %s", described.Kind, described.Name, described.Detail)
 		}
@@ -104,40 +108,47 @@ func (s *Snapshot) addErasureFindings(findings *findingList) {
 
 // DescribeErasure lists every location that is not proved to be erased. It requires Status.
 func (s *Snapshot) DescribeErasure() adminapi.Erasure {
-	deletedBeforeMs := max(s.Header.ErasureRequestedMs, s.Now.UnixMilli()-s.Settings().ErasurePeriodMs)
-	erasure := adminapi.Erasure{DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Remaining: []adminapi.ErasureLocation{}, Removed: []adminapi.ErasureLocation{}}
-	for _, location := range s.listErasureLocations() {
-		if location.getErasedBeforeMs() < max(deletedBeforeMs, s.Now.UnixMilli()-s.ComputeLocationErasurePeriodMs()) {
+	periodStartMs := s.Now.UnixMilli() - s.Settings().ErasurePeriodMs
+	deletedBeforeMs := max(s.Header.ErasureRequestedMs, periodStartMs)
+	erasure := adminapi.Erasure{
+		DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Requested: s.Header.ErasureRequestedMs > max(periodStartMs, 0),
+		Remaining: []adminapi.ErasureLocation{}, Copies: s.listCopyLocations(),
+	}
+	addIfRemaining := func(location erasureLocation, isRemaining bool) {
+		if isRemaining {
 			erasure.Remaining = append(erasure.Remaining, location.describe())
 		}
+		erasure.Overdue = erasure.Overdue || location.isOverdue(s.Now)
+	}
+	for _, location := range s.listErasureLocations() {
+		erasedBeforeMs := location.getErasedBeforeMs()
+		addIfRemaining(location, erasure.Requested && erasedBeforeMs < deletedBeforeMs ||
+			max(erasedBeforeMs, location.report.GetCreatedMs()) < s.Now.UnixMilli()-s.ComputeLocationErasurePeriodMs())
 	}
 	for _, location := range s.listFeedLocations() {
-		if s.Header.ErasureWaitsForFeeds || location.getErasedBeforeMs() < s.Now.UnixMilli()-s.Settings().ErasurePeriodMs {
-			erasure.Remaining = append(erasure.Remaining, location.describe())
-		}
+		addIfRemaining(location, s.Header.ErasureWaitsForFeeds || location.getErasedBeforeMs() < periodStartMs)
 	}
-	for _, drive := range s.Drives {
-		location := adminapi.ErasureLocation{Kind: "drive", Name: fmt.Sprintf("%s (%s)", FormatDrive(s.Map, drive), adminapi.FormatID(drive.Id))}
-		if drive.State == clusterpb.Drive_REMOVED || s.Nodes[drive.NodeId].GetState() == clusterpb.Node_REMOVED {
-			location.Detail = stateRemoved
-			erasure.Removed = append(erasure.Removed, location)
-		} else if !s.IsDriveOnline(drive.Id) {
-			location.Detail = "offline"
-			erasure.Remaining = append(erasure.Remaining, location)
-		}
-	}
-	for _, node := range s.Nodes {
-		if node.Roles.GetIndex() && node.State == clusterpb.Node_REMOVED {
-			erasure.Removed = append(erasure.Removed, adminapi.ErasureLocation{Kind: "index_store", Name: node.Name, Detail: stateRemoved})
-		}
-	}
+	offlineDrives, removedDrives := s.listUnerasableDrives()
+	erasure.Remaining = append(erasure.Remaining, offlineDrives...)
+	erasure.Removed = append(s.listFormerIndexStores(), removedDrives...)
 	if s.Header.CompletedErasureMs >= deletedBeforeMs { // The reports that proved it do not survive a restart.
 		erasure.Remaining = erasure.Remaining[:0]
 	}
 	slices.SortFunc(erasure.Remaining, compareErasureLocations)
 	slices.SortFunc(erasure.Removed, compareErasureLocations)
-	erasure.Copies = s.listCopyLocations()
 	return erasure
+}
+
+// summarizeErasure returns nil while control has no reports or no erasure period.
+func (s *Snapshot) summarizeErasure() *adminapi.ErasureStatus {
+	if s.Status == nil || !s.HasErasurePeriod() {
+		return nil
+	}
+	erasure := s.DescribeErasure()
+	return &adminapi.ErasureStatus{
+		DeletedBefore: erasure.DeletedBefore, Requested: erasure.Requested, Overdue: erasure.Overdue,
+		RemainingCount: len(erasure.Remaining), RemovedCount: len(erasure.Removed),
+	}
 }
 
 // listCopyLocations returns the locations to which the cluster has copied objects or their keys on request.

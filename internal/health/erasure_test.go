@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -48,6 +49,26 @@ func TestSweepFromBeforeTheChangeOfADriveProvesNoErasure(t *testing.T) {
 		})
 		if remains != expected {
 			t.Errorf("with a drive of map version %d, the node's files remain: %t, expected %t", driveVersion, remains, expected)
+		}
+	}
+}
+
+func TestCreationOfAStoreCountsForThePeriodButNotForARequest(t *testing.T) {
+	for _, test := range []struct {
+		age                          time.Duration
+		isRequested, expectedRemains bool
+	}{{time.Hour, false, false}, {31 * day, false, true}, {time.Hour, true, true}} {
+		m := newModel()
+		m.Now = m.Now.Add(365 * day)
+		m.Status.Nodes[14].LastHeartbeat.ErasureReports = []*clusterpb.ErasureReport{{Kind: clusterpb.ErasureReport_INDEX_STORE, CreatedMs: m.Now.Add(-test.age).UnixMilli()}}
+		if test.isRequested {
+			m.Header.ErasureRequestedMs = m.Now.Add(-2 * test.age).UnixMilli()
+		}
+		remains := slices.ContainsFunc(m.takeSnapshot().DescribeErasure().Remaining, func(location adminapi.ErasureLocation) bool {
+			return location.Kind == "index_store" && location.Name == "node15"
+		})
+		if remains != test.expectedRemains {
+			t.Errorf("%+v: the store remains: %t", test, remains)
 		}
 	}
 }

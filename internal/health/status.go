@@ -20,6 +20,7 @@ func (s *Snapshot) DescribeStatus() adminapi.Status {
 		},
 	}
 	status.Recovery = s.describeRecovery()
+	status.Erasure = s.summarizeErasure()
 	status.Jobs = s.describeJobs()
 	status.Capacity = s.describeCapacity(status.Sites)
 	status.Capacity.TwoSiteWriteBytes, status.Capacity.TwoSiteWriteDays = s.estimateTwoSiteWrites()

@@ -32,6 +32,7 @@ type Status struct {
 	Moves      Progress       `json:"moves"`
 	Scrub      ScrubStatus    `json:"scrub"`
 	Recovery   RecoveryStatus `json:"recovery"`
+	Erasure    *ErasureStatus `json:"erasure,omitempty"`
 	Jobs       []Job          `json:"jobs"`
 }
 

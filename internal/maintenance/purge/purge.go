@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/worker"
@@ -91,15 +92,21 @@ func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, 
 	if err != nil || cluster.DiscardFutureTime(times.StartedMs, nowMs) != 0 {
 		return times, err
 	}
+	// A second start, after a wrong clock, says nothing about the age of the store's contents.
+	times.HasStartedEmpty = times.StartedMs == 0 && host.IsStoreNew() && p.Source.Map().Supports(release.IndexStoreHistories)
 	times.StartedMs = nowMs
 	return times, host.WriteErasureTimes(times)
 }
 
 func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
-	p.Reports.Publish(&clusterpb.ErasureReport{
+	report := &clusterpb.ErasureReport{
 		Kind: clusterpb.ErasureReport_INDEX_STORE, ErasedBeforeMs: times.ErasedBeforeMs, Detail: detail,
 		DeadlineMs: cmp.Or(times.ErasedBeforeMs, times.StartedMs) + p.Source.Map().ComputeLocationErasurePeriodMs(),
-	})
+	}
+	if times.HasStartedEmpty {
+		report.CreatedMs = times.StartedMs
+	}
+	p.Reports.Publish(report)
 }
 
 func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bool {
