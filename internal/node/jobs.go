@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/destination"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/inventory"
 	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/replicator"
@@ -19,8 +20,10 @@ func (n *Node) startJobs(providers ...jobs.Provider) {
 func (n *Node) newReplicator(buckets cluster.BucketTable) *replicator.Service {
 	httpClient := destination.NewHTTPClient(n.environment.DialExternal)
 	n.addCloser(httpClient.CloseIdleConnections)
+	dependencies := n.buildExtentDependencies("replication")
 	return &replicator.Service{Config: replicator.Config{
-		Source: n.Control, Buckets: buckets, Store: n.Store, Index: n.Index, Feeds: n.Feeds, Destinations: n.Destinations, HTTP: httpClient, Now: n.Control.Now,
+		BackgroundStore: n.Store.NewBackgroundView(n.startReader(reader.Config{Dependencies: dependencies, Background: true})),
+		Source:          n.Control, Buckets: buckets, Store: n.Store, Index: n.Index, Feeds: n.Feeds, Destinations: n.Destinations, HTTP: httpClient, Now: n.Control.Now,
 	}}
 }
 

@@ -2,10 +2,8 @@ package replicator
 
 import (
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
 	"net/url"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -140,45 +138,4 @@ func (w *worker) skipVanished(err error) error {
 	}
 	w.task.AddCount("vanished_versions", 1)
 	return nil
-}
-
-// sendSource reads a part twice, because the index has no MD5 of it, and a target with Object Lock requires one in the request's header.
-func (r *replication) sendSource(ctx context.Context, version *object.Object, partNumber int, send sendFunc) error {
-	digest, _ := parseETag(version.ETag)
-	offset, size := int64(0), version.Size
-	if partNumber > 0 {
-		for _, part := range version.Parts[:partNumber-1] {
-			offset += part.Size
-		}
-		size = version.Parts[partNumber-1].Size
-		hash := md5.New()
-		if err := r.writeSource(ctx, hash, version, offset, size); err != nil {
-			return translateReadError(err)
-		}
-		digest = hash.Sum(nil)
-	}
-	reader, writer := io.Pipe()
-	readResult := make(chan error, 1)
-	go func() {
-		err := r.writeSource(ctx, writer, version, offset, size)
-		writer.CloseWithError(err)
-		readResult <- err
-	}()
-	err := send(reader, size, digest)
-	reader.Close()
-	if readErr := <-readResult; err != nil && readErr != nil && !errors.Is(readErr, io.ErrClosedPipe) {
-		return translateReadError(readErr)
-	}
-	return err
-}
-
-func translateReadError(err error) error {
-	if errors.Is(err, object.ErrConflict) {
-		return errVanished
-	}
-	return fmt.Errorf("%w: %w", errUnreadable, err)
-}
-
-func (r *replication) writeSource(ctx context.Context, output io.Writer, version *object.Object, offset, size int64) error {
-	return r.Store.WriteRange(ctx, output, version, offset, size)
 }

@@ -67,13 +67,15 @@ var (
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	Source       cluster.Source
-	Buckets      cluster.BucketTable
-	Store        *object.Store
-	Index        *index.Client
-	Feeds        *feed.Service
-	Destinations *destination.Registry
-	HTTP         *http.Client
+	Source  cluster.Source
+	Buckets cluster.BucketTable
+	Store   *object.Store
+	// BackgroundStore reads the bytes of a backlog.
+	BackgroundStore *object.Store
+	Index           *index.Client
+	Feeds           *feed.Service
+	Destinations    *destination.Registry
+	HTTP            *http.Client
 	// Now returns the cluster time.
 	Now func() time.Time
 }
