@@ -25,8 +25,11 @@ type comparison struct {
 	// isStale means that the listings may be minutes old.
 	isStale bool
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
-	restoredFrom map[string]restoredFrom
-	isListed     map[versionIdentity]bool // By the source.
+	restoredFrom  map[string]restoredFrom
+	isListed      map[versionIdentity]bool // By the source.
+	deletionsByID map[string][]dueDeletion
+	// restoredIDs has the versions that records name as restored from a copy, by the digest of its identity.
+	restoredIDs map[string][]string
 	// versionErr is that of the first version that the comparison has skipped.
 	versionErr error
 }
@@ -65,6 +68,7 @@ func (c *comparison) run(ctx context.Context) error {
 	if c.backup.isDeleted() {
 		c.work.deletedAfter = c.backup.getNewestCopy().origin
 	}
+	c.indexDeletions()
 	c.doubtResumedDeletions()
 	if err := c.recordDoubtfulMarker(ctx); err != nil {
 		return err
@@ -73,7 +77,7 @@ func (c *comparison) run(ctx context.Context) error {
 		return err
 	}
 	for _, entry := range slices.Backward(c.source) {
-		if entry.IsDeleteMarker || !c.work.includesVersion(entry.VersionID) {
+		if entry.IsDeleteMarker || !c.includesVersion(entry.VersionID) {
 			continue
 		}
 		if err := c.skipVersionError(c.synchronizeVersion(ctx, entry)); err != nil {

@@ -148,7 +148,7 @@ func (d *deleter) applyDueDeletions() error {
 				return err
 			}
 		}
-		if !pending.Time.Before(follower.Watermark) {
+		if !follower.hasPassed(&pending.Event) {
 			continue
 		}
 		due := d.describeDeletion(w, pending, proofTime)

@@ -4,14 +4,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tristore/tristore/internal/feed"
 	"github.com/tristore/tristore/internal/jobs"
 )
 
 const (
-	maxBatchSize     = 4000
+	maxBatchSize = 4000
+	// maxStoredHashes bounds followerState.ActiveHashes.
+	maxStoredHashes = 2000
+	// refreshTimeout bounds the delay of a page while control is unavailable.
+	refreshTimeout   = time.Second
 	feedWait         = 2 * time.Second
 	scanPollInterval = 2 * time.Second
 	// maxReadDuration bounds the time for which a batch collects events.
@@ -27,6 +34,20 @@ type followerState struct {
 	RequiredScanID uint64
 	// HasUnlistedFailures means that the required scan is requested once the failure list has room, because it would fail on the same keys before.
 	HasUnlistedFailures bool
+	// ReadWatermark is a later watermark, which all keys have passed but those with one of the sorted ActiveHashes.
+	ReadWatermark time.Time `json:",omitzero"`
+	ActiveHashes  []uint32  `json:",omitempty"`
+}
+
+func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key) >> 32) }
+
+// hasPassed reports whether the follower has finished or skipped every upload of the event's key that preceded it.
+func (s *followerState) hasPassed(event *feed.Event) bool {
+	if event.Time.Before(s.Watermark) {
+		return true
+	}
+	_, isActive := slices.BinarySearch(s.ActiveHashes, hashKey(event.Key))
+	return !isActive && event.Time.Before(s.ReadWatermark)
 }
 
 func isCursorLost(err error) bool {
@@ -132,6 +153,10 @@ func (f *follower) followPage() error {
 		return err
 	}
 	works, hasGap := f.groupEvents(page.Events)
+	if len(works) > 0 && f.isReplaced() {
+		<-f.ctx.Done()
+		return f.ctx.Err()
+	}
 	if hasGap {
 		scanID, err := requestScan(f.ctx, f.Buckets, f.bucket.Id)
 		if err != nil {
@@ -146,6 +171,14 @@ func (f *follower) followPage() error {
 	}
 	f.next, f.pages = page.Next, append(f.pages, followedPage{f.submit(works), page.Next, page.Watermark})
 	return nil
+}
+
+// isReplaced reports whether the configuration has ended. The cached map can lack a change that preceded the last events.
+func (f *follower) isReplaced() bool {
+	ctx, cancel := context.WithTimeout(f.ctx, refreshTimeout)
+	defer cancel()
+	m, err := f.Source.RefreshMap(ctx)
+	return err == nil && m.Buckets[f.bucket.Id].GetReplication().GetId() != f.bucket.Replication.Id
 }
 
 // advanceCursor passes the first pages that are done, and merges the other ones that are.
@@ -172,7 +205,13 @@ func (f *follower) advanceCursor() error {
 			remaining = append(remaining, page)
 		}
 	}
-	f.pages = remaining
+	f.pages, f.state.ReadWatermark, f.state.ActiveHashes = remaining, time.Time{}, nil
+	if hashes, isComplete := f.hashActiveKeys(maxStoredHashes); isComplete && len(f.pages) > 0 {
+		for _, page := range f.pages {
+			f.state.ReadWatermark = cmp.Or(page.watermark, f.state.ReadWatermark)
+		}
+		f.state.ActiveHashes = hashes
+	}
 	return nil
 }
 

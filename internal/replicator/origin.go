@@ -16,6 +16,7 @@ const (
 	originFormat     = "%x %d %d %s %d %s"
 	originFieldCount = 6
 	gapSuffix        = " gap"
+	digestLength     = 8
 	readTimeBase     = 36
 )
 
@@ -48,7 +49,7 @@ type origin struct {
 	revision uint64
 }
 
-// computeDigest returns 48 bits of a hash, in 8 characters.
+// computeDigest returns 48 bits of a hash, in digestLength characters.
 func computeDigest(text string) string {
 	sum := sha256.Sum256([]byte(text))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])

@@ -35,7 +35,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -171,8 +170,6 @@ type replication struct {
 	jobID       string
 	targetURL   string
 	incarnation uint64
-	// hasStoredCorruption means that a task has stored a corruptCount.
-	hasStoredCorruption atomic.Bool
 }
 
 // ListJobs is a jobs.Provider.

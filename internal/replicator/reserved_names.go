@@ -70,7 +70,6 @@ func formatDeletedRecord(copied *remoteVersion) string {
 	return deletedRecord + computeDigest(copied.origin.String())
 }
 
-// formatRestoredRecord returns a prefix of all such records of the identity if versionID is empty.
 func formatRestoredRecord(identity versionIdentity, versionID string) string {
 	return restoredRecord + identity.computeDigest() + versionID
 }

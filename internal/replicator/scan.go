@@ -115,7 +115,7 @@ func (s *scanner) continueScan() (isFinished bool, err error) {
 	}
 	failures := s.task.ListFailures()
 	// If new copies are corrupt too, the pass would only multiply them.
-	hasIrreparableBytes := slices.ContainsFunc(slices.Collect(maps.Values(failures)), func(text string) bool { return strings.HasPrefix(text, bytesFailurePrefix) })
+	hasIrreparableBytes := slices.ContainsFunc(slices.Collect(maps.Values(failures)), func(text string) bool { return strings.HasPrefix(text, bytesFailurePrefix+errIrreparable.Error()) })
 	switch {
 	case s.state.HasUnlistedFailures && hasRoomForFailures(s.task):
 		return true, nil
@@ -236,7 +236,7 @@ func (s *scanner) runPass(pass scanPass) error {
 			lastKey = listed.backup.key
 			if work := s.planKey(w, listed); work != nil {
 				if needsSample && !listed.source[0].IsDeleteMarker {
-					work.comparesBytes, needsSample = true, false
+					work.isSample, needsSample = true, false
 				}
 				works = append(works, work)
 			}

@@ -162,6 +162,20 @@ func (s *scheduler) countActiveKeys() int {
 	return len(s.active)
 }
 
+// hashActiveKeys returns false if there are more than limit.
+func (s *scheduler) hashActiveKeys(limit int) (hashes []uint32, isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.active) > limit {
+		return nil, false
+	}
+	for key := range s.active {
+		hashes = append(hashes, hashKey(key))
+	}
+	slices.Sort(hashes)
+	return hashes, true
+}
+
 // retryOperation repeats an operation of the task itself. Returning its error would cancel the copies in progress.
 // It fails only if the task ends or the feed's cursor is lost.
 func (s *scheduler) retryOperation(operation func() error) error {
@@ -258,6 +272,11 @@ func (a *keyAttempts) run(key string) (isListed bool, _ error) {
 				failureCount, failingTime = failureCount+1, failingTime+time.Since(lastTime)
 			}
 			lastTime, isPermanent = time.Now(), isRefusal(err) && failureCount >= maxRefusals
+		}
+		if listedError != "" && !isPermanent && !isRefusal(err) {
+			a.addErrorCount(1) // An outage sets the task's error.
+			a.waitForCheck(a.ctx)
+			a.addErrorCount(-1)
 		}
 		if isPermanent || listedError != "" || failingTime >= maxFailingTime {
 			// A key without room in the list costs a scan. One that may recover continues instead, while the task has capacity.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/jobs"
@@ -26,6 +27,8 @@ type worker struct {
 	target      *RemoteBucket
 	traits      *endpointTraits
 	destination destination.Destination
+	// hasStoredCorruption means that the task has stored a corruptCount.
+	hasStoredCorruption *atomic.Bool
 }
 
 func (r *replication) writesExplicitOrigins() bool {
@@ -39,6 +42,8 @@ type keyWork struct {
 	comparesAll bool
 	// verifies implies comparesAll. It checks the headers and the tags of every version, and the bytes of a sample or, with comparesBytes, of all.
 	verifies, comparesBytes bool
+	// isSample puts all versions into the sample.
+	isSample bool
 	// isCounted adds the key to the counts of a scan.
 	isCounted bool
 	// isUndeleted means that an event has undone a deletion.
@@ -74,6 +79,7 @@ func (w *keyWork) addRequirements(other *keyWork) {
 	w.comparesAll = w.comparesAll || other.comparesAll
 	w.verifies = w.verifies || other.verifies
 	w.comparesBytes = w.comparesBytes || other.comparesBytes
+	w.isSample = w.isSample || other.isSample
 	w.isCounted = w.isCounted || other.isCounted
 	w.isUndeleted = w.isUndeleted || other.isUndeleted
 	if w.retaggedIDs == nil {

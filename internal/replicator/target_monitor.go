@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/destination"
@@ -22,9 +23,10 @@ type targetCheck struct {
 
 // targetMonitor follows the replacements of a task's destination, and tells an outage of the target from the errors of single keys.
 type targetMonitor struct {
-	source        *replication
-	reporter      *jobs.Task
-	checkRequests chan struct{}
+	source              *replication
+	reporter            *jobs.Task
+	checkRequests       chan struct{}
+	hasStoredCorruption atomic.Bool
 
 	mutex       sync.Mutex
 	target      *RemoteBucket
@@ -64,15 +66,31 @@ func (m *targetMonitor) getWorker(ctx context.Context) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &worker{replication: m.source, task: m.reporter, target: target, traits: target.traits.Load(), destination: opened}, nil
+	return &worker{
+		replication: m.source, task: m.reporter, target: target, traits: target.traits.Load(), destination: opened, hasStoredCorruption: &m.hasStoredCorruption,
+	}, nil
 }
 
 func (m *targetMonitor) checkTarget(ctx context.Context) error {
 	target, _, err := m.openTarget()
-	if err != nil {
-		return err
+	if err == nil {
+		err = target.checkVersioning(ctx)
 	}
-	return target.checkVersioning(ctx)
+	if err != nil {
+		m.dropDeletedFailures(ctx)
+	}
+	return err
+}
+
+// dropDeletedFailures removes the keys without a version from the failure list, so that an outage keeps no erased name there.
+func (m *targetMonitor) dropDeletedFailures(ctx context.Context) {
+	for key := range m.reporter.ListFailures() {
+		if firstKey, err := m.source.listSource(key, "", 1).peekKey(ctx); err != nil {
+			return
+		} else if firstKey != key {
+			m.reporter.RemoveFailure(key)
+		}
+	}
 }
 
 // runChecks serves waitForCheck until ctx ends.

@@ -31,7 +31,7 @@ var errIrreparable = errors.New("a new copy is no better")
 
 // isSampled depends only on the scan and the version, so a retry and a later run of the task check the same sample.
 func (c *comparison) isSampled(entry object.ListEntry) bool {
-	return c.work.comparesBytes || xxhash.Sum64(fmt.Append(nil, c.bucket.Replication.ScanId, entry.Key, c.getIdentity(entry)))%sampleInterval == 0
+	return c.work.comparesBytes || c.work.isSample || xxhash.Sum64(fmt.Append(nil, c.bucket.Replication.ScanId, entry.Key, c.getIdentity(entry)))%sampleInterval == 0
 }
 
 // verifyCopy compares what a restoration would make of copied with entry.

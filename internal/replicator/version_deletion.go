@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -35,34 +36,53 @@ func (w *worker) getDeletionDelay() time.Duration {
 	return cluster.Duration(w.destination.DeletionDelayMs)
 }
 
-// includesVersion is false for the versions that a deleter leaves to the followers, so that their failures delay no deletion.
-func (w *keyWork) includesVersion(versionID string) bool {
-	return len(w.deletions) == 0 || w.verifies || slices.ContainsFunc(w.deletions, func(due dueDeletion) bool { return due.versionID == versionID })
+// indexDeletions fills deletionsByID and restoredIDs.
+func (c *comparison) indexDeletions() {
+	c.deletionsByID, c.restoredIDs = map[string][]dueDeletion{}, map[string][]string{}
+	for _, due := range c.work.deletions {
+		c.deletionsByID[due.versionID] = append(c.deletionsByID[due.versionID], due)
+	}
+	for _, record := range c.backup.records {
+		_, suffix := parseReservedName(record.key)
+		if rest, isRestored := strings.CutPrefix(suffix, restoredRecord); isRestored && len(rest) > digestLength {
+			c.restoredIDs[rest[:digestLength]] = append(c.restoredIDs[rest[:digestLength]], rest[digestLength:])
+		}
+	}
 }
 
-// coversCopy reports whether version is a copy of the version that due has deleted. Once a version was restored from
-// a copy, only the deletion of that version covers the copy.
-func (c *comparison) coversCopy(due dueDeletion, version *remoteVersion) bool {
-	if due.versionID == "" || !c.backup.isCopy(version) {
+// includesVersion is false for the versions that a deleter leaves to the followers, so that their failures delay no deletion.
+func (c *comparison) includesVersion(versionID string) bool {
+	return len(c.work.deletions) == 0 || c.work.verifies || len(c.deletionsByID[versionID]) > 0
+}
+
+// hasDeletion reports whether version is the copy of one with a deletion that satisfies condition. Once a version was
+// restored from a copy, only the deletion of that version covers the copy.
+func (c *comparison) hasDeletion(version *remoteVersion, condition func(dueDeletion) bool) bool {
+	if !c.backup.isCopy(version) {
 		return false
 	}
 	source := version.origin.versionIdentity
-	if c.backup.hasRecord(formatRestoredRecord(source, "")) {
-		return c.backup.hasRecord(formatRestoredRecord(source, due.versionID))
+	if restoredIDs := c.restoredIDs[source.computeDigest()]; len(restoredIDs) > 0 {
+		return slices.ContainsFunc(restoredIDs, func(versionID string) bool { return slices.ContainsFunc(c.deletionsByID[versionID], condition) })
 	}
-	return source.bucketID == c.bucket.Id && source.versionID == due.versionID && (due.versionID != object.NullVersionID || source.modifiedMs <= due.lastNullMs)
+	return source.bucketID == c.bucket.Id && slices.ContainsFunc(c.deletionsByID[source.versionID], func(due dueDeletion) bool {
+		return condition(due) && (due.versionID != object.NullVersionID || source.modifiedMs <= due.lastNullMs)
+	})
 }
 
 func (c *comparison) doubtResumedDeletions() {
+	if len(c.work.deletions) == 0 {
+		return
+	}
+	for _, version := range c.backup.listVersions() {
+		if c.hasDeletion(version, func(due dueDeletion) bool { return due.mayBeSent }) {
+			c.work.doubtfulIDs = append(c.work.doubtfulIDs, version.versionID)
+		}
+	}
 	for index := range c.work.deletions {
 		due := &c.work.deletions[index]
 		if due.markerMayBeSent {
 			c.work.doubtfulMarkerCount++
-		}
-		for _, version := range c.backup.listVersions() {
-			if due.mayBeSent && c.coversCopy(*due, version) {
-				c.work.doubtfulIDs = append(c.work.doubtfulIDs, version.versionID)
-			}
 		}
 		due.mayBeSent, due.markerMayBeSent = false, false
 	}
@@ -80,8 +100,7 @@ func (c *comparison) deleteVersions(ctx context.Context) error {
 		versions = append(versions, c.backup.records...)
 	} else {
 		versions = slices.DeleteFunc(versions, func(version *remoteVersion) bool {
-			return !slices.ContainsFunc(c.work.deletions, func(due dueDeletion) bool { return due.isProved && c.coversCopy(due, version) }) ||
-				c.isListed[version.origin.versionIdentity]
+			return !c.hasDeletion(version, func(due dueDeletion) bool { return due.isProved }) || c.isListed[version.origin.versionIdentity]
 		})
 	}
 	var result error

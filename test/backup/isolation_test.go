@@ -1,11 +1,15 @@
 package backup_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/jobs"
@@ -48,6 +52,67 @@ func TestSlowKeyDelaysNoOtherAndIsListedInTime(t *testing.T) {
 			f.t.Errorf("the recovery point is %v, and a key is pending since %v", job.CompleteUntil, startTime)
 		}
 		f.waitForJob("replication", "a failed key", func(job adminapi.Job) bool { return job.Failures[keys[0]] != "" })
+	})
+}
+
+func TestSlowKeyDelaysNoDeletionOfAnother(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		keys := f.listPartitionKeys(2)
+		f.putObject(source, keys[1], "1")
+		f.startVersionedReplication(0, false, withMarkers)
+		f.failRequests(http.StatusInternalServerError, func(r *http.Request) bool { return r.Method == http.MethodPut })
+		f.putObject(source, keys[0], "1")
+		time.Sleep(3 * time.Second)
+		f.deleteObject(source, keys[1], nil)
+		time.Sleep(25 * time.Second)
+		f.expectContents(target, map[string][]string{keys[1]: {"1", deleteMarker}})
+	})
+}
+
+func TestRemovedReplicationCopiesNoLaterUpload(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: new(source)}))(f)
+		f.putKeys(strings.Split("abcdefghijklmnop", ""), "1")
+		time.Sleep(3 * time.Second)
+		f.expectContents(target, map[string][]string{})
+	})
+}
+
+func TestOutageKeepsNoDeletedKeyInFailureList(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.addDestination(0, false)
+		f.startReplication(withoutMarkers)
+		f.waitForRecoveryPoint()
+		f.putWithHeader(source, "large", "", http.Header{"X-Amz-Meta-Text": {strings.Repeat("x", 2040)}})
+		f.waitForJob("replication", "a failed key", func(job adminapi.Job) bool { return len(job.Failures) == 1 })
+		f.failurePercent.Store(100)
+		f.deleteObject(source, "large", nil)
+		f.waitForJob("replication", "an empty failure list", func(job adminapi.Job) bool { return len(job.Failures) == 0 })
+	})
+}
+
+func TestBacklogIsReadAsBackgroundWork(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.failurePercent.Store(100)
+		f.putObject(source, "key", "content")
+		time.Sleep(15 * time.Second)
+		f.failurePercent.Store(0)
+		f.waitForRecoveryPoint()
+		var readCount float64
+		for _, nodeIndex := range gatewayIndexes {
+			for _, family := range require(f.Node(nodeIndex).Gather())(f) {
+				for _, metric := range family.Metric {
+					if labels := fmt.Sprint(metric.Label); family.GetName() == "tristore_extent_reads_total" && strings.Contains(labels, `"replication"`) && !strings.Contains(labels, `"client"`) {
+						readCount += metric.Counter.GetValue()
+					}
+				}
+			}
+		}
+		if readCount == 0 {
+			f.t.Error("no read had a background class, expected that of the copy")
+		}
 	})
 }
 

@@ -202,7 +202,7 @@ func (m *model) applyUndelete(prefix string) {
 		m.applyChange(key, func() {
 			if after := m.listWrites(key); !slices.Equal(after, before[key]) {
 				m.isUndeleted[key] = true
-				if len(after) > 0 && after[len(after)-1] != 0 && m.isNull[after[len(after)-1]] {
+				if len(after) > 0 && after[len(after)-1] != 0 {
 					m.writes[key] = append(m.writes[key], after[len(after)-1])
 				}
 			}
