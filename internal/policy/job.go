@@ -12,6 +12,9 @@ import (
 // ErrDeniedToJob reports that a bucket policy denies the bucket's owner what one of its jobs does.
 var ErrDeniedToJob = errors.New("the bucket policy has a Deny")
 
+// ReplicatedReads are the actions with which a replication reads an object.
+var ReplicatedReads = []Action{GetObject, GetObjectVersion, GetObjectTagging, GetObjectVersionTagging}
+
 // JobChecker applies the policy of a bucket to a background job, which acts for the bucket's owner. It ignores
 // the statements with a condition on the HTTP request, because a job has none. It is safe for concurrent use.
 type JobChecker struct {

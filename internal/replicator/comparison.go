@@ -310,6 +310,9 @@ func (c *comparison) synchronizeTags(ctx context.Context, entry object.ListEntry
 		if tags.Encode() == copiedTags.Encode() {
 			return nil
 		}
+		if err := c.checkPolicy(entry.Key); err != nil {
+			return err
+		}
 		if err := c.target.writeTags(ctx, copied, tags); err != nil {
 			c.doubtVersion(copied, err)
 			return err

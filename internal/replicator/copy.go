@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 var (
@@ -79,6 +80,11 @@ func (w *worker) selectsVersion(ctx context.Context, key string, version *object
 	return w.traits.bucketID == 0 || !hasOriginIn(origins, w.traits.bucketID), nil
 }
 
+// checkPolicy precedes each request that sends the content or the tags of key to the target.
+func (r *replication) checkPolicy(key string) error {
+	return r.policyChecker.CheckActions(r.Source.Map().Buckets[r.bucket.Id], key, policy.ReplicatedReads...)
+}
+
 // copyRequest describes a new copy of entry.
 type copyRequest struct {
 	entry object.ListEntry
@@ -95,6 +101,9 @@ type copyRequest struct {
 func (w *worker) copyVersion(ctx context.Context, version *object.Object, request copyRequest) (*remoteVersion, url.Values, error) {
 	entry, source, current := request.entry, request.source, request.current
 	if isSelected, err := w.selectsVersion(ctx, entry.Key, version); !isSelected {
+		return nil, nil, err
+	}
+	if err := w.checkPolicy(entry.Key); err != nil {
 		return nil, nil, err
 	}
 	stored := getSourceHeaders(version)

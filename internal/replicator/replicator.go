@@ -46,6 +46,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/policy"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -167,9 +168,10 @@ type replication struct {
 	*Service
 	bucket *clusterpb.Bucket
 	// jobID is that of the followers, and the prefix of the others.
-	jobID       string
-	targetURL   string
-	incarnation uint64
+	jobID         string
+	targetURL     string
+	incarnation   uint64
+	policyChecker policy.JobChecker
 }
 
 // ListJobs is a jobs.Provider.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/jobs"
+	"github.com/tristore/tristore/internal/policy"
 )
 
 const (
@@ -37,7 +38,8 @@ const (
 var rejectionCodes = []string{"MetadataTooLarge", "InvalidTag", "EntityTooLarge"}
 
 func isRejected(err error) bool {
-	return errors.Is(err, errCycle) || errors.Is(err, errSingleVersion) || isNameRefused(err) || slices.Contains(rejectionCodes, getRemoteError(err).code)
+	return errors.Is(err, errCycle) || errors.Is(err, errSingleVersion) || errors.Is(err, policy.ErrDeniedToJob) ||
+		isNameRefused(err) || slices.Contains(rejectionCodes, getRemoteError(err).code)
 }
 
 // isRefusal reports whether a repetition will probably fail as err did.

@@ -58,8 +58,7 @@ func (r *request) putBucketReplication() error {
 		return err
 	}
 	for _, rule := range replication.Rules {
-		if err := r.checkJobActions(r.bucket, rule.Filter.Prefix, policy.ListBucket, policy.ListBucketVersions,
-			policy.GetObject, policy.GetObjectVersion, policy.GetObjectTagging, policy.GetObjectVersionTagging); err != nil {
+		if err := r.checkJobActions(r.bucket, rule.Filter.Prefix, append([]policy.Action{policy.ListBucket, policy.ListBucketVersions}, policy.ReplicatedReads...)...); err != nil {
 			return err
 		}
 	}

@@ -2,10 +2,13 @@ package backup_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -33,5 +36,27 @@ func TestLaterDenyAtTheDestinationStopsAnInventory(t *testing.T) {
 		}
 		f.denyAction(target, "s3:PutObject", "other/*")
 		f.readInventory("csv")
+	})
+}
+
+func TestLaterDenyStopsTheReplicationOfItsKeys(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.addDestination(time.Second, false)
+		f.startReplication(withMarkers)
+		f.putObject(source, "secret/copied", "content")
+		f.waitForRecoveryPoint()
+		f.denyAction(source, "s3:GetObject", "secret/*")
+		time.Sleep(3 * time.Second)
+		f.putObject(source, "secret/plan", "content")
+		f.putObject(source, "public", "content")
+		require(0, f.putTag(source, "secret/copied", nil, "secret"))(f)
+		job := f.waitForRecoveryPoint()
+		if actual, expected := f.listTargetKeys("", ""), []string{"public", "secret/copied"}; !slices.Equal(actual, expected) || len(job.Failures) != 2 {
+			t.Errorf("the target has %q and the failures are %v, expected %q and both denied keys", actual, job.Failures, expected)
+		}
+		f.denyAction(source, "s3:GetObject", "other/*")
+		f.waitForJob("replication", "the end of the failures", func(job adminapi.Job) bool { return job.Kind != "" && len(job.Failures) == 0 })
+		f.expectEqualToSource(f.restore())
 	})
 }
