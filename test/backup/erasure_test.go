@@ -38,14 +38,29 @@ func (f *fixture) getErasure() adminapi.Erasure {
 	return require(adminapi.GetErasure.Call(f.ctx, f.admin, adminapi.Empty{}))(f)
 }
 
+func (f *fixture) shortenErasure() {
+	require(adminapi.ChangeSettings.Call(f.ctx, f.admin, adminapi.Settings{Values: map[string]string{
+		"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "1s", "feed_retention": "10s",
+	}}))(f)
+}
+
+func (f *fixture) runErasure() {
+	require(adminapi.StartErasure.Call(f.ctx, f.admin, adminapi.Empty{}))(f)
+	f.WaitUntil(func() error {
+		time.Sleep(time.Second)
+		if remaining := f.getErasure().Remaining; len(remaining) > 0 {
+			return fmt.Errorf("the erasure is incomplete in %v", remaining)
+		}
+		return nil
+	})
+}
+
 // The keys are the last one of an inventory, the last one of a scan's second pass, and a failed key of a former replication.
 func TestErasureLeavesNoKeyInTheRecordsOfJobs(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		const listedKey, markedKey, failedKey, formerSource, formerTarget = "p/ERASED-LISTED", "z/ERASED-MARKED", "ERASED-FAILED", "former-source", "former-target"
 		keys := []string{listedKey, markedKey, failedKey}
-		require(adminapi.ChangeSettings.Call(f.ctx, f.admin, adminapi.Settings{Values: map[string]string{
-			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "1s", "feed_retention": "10s",
-		}}))(f)
+		f.shortenErasure()
 		f.setVersioning(source, types.BucketVersioningStatusEnabled)
 		f.createBucket(formerSource)
 		f.createBucket(formerTarget)
@@ -68,14 +83,7 @@ func TestErasureLeavesNoKeyInTheRecordsOfJobs(t *testing.T) {
 		if found := f.listRecoverableTexts(keys); !slices.Equal(found, keys) {
 			f.t.Fatalf("before the erasure, the drives yield %q, expected %q", found, keys)
 		}
-		require(adminapi.StartErasure.Call(f.ctx, f.admin, adminapi.Empty{}))(f)
-		f.WaitUntil(func() error {
-			time.Sleep(time.Second)
-			if remaining := f.getErasure().Remaining; len(remaining) > 0 {
-				return fmt.Errorf("the erasure is incomplete in %v", remaining)
-			}
-			return nil
-		})
+		f.runErasure()
 		if found := f.listRecoverableTexts(keys); len(found) > 0 {
 			f.t.Errorf("after the erasure, the drives yield %q", found)
 		}
