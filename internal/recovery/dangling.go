@@ -95,15 +95,14 @@ func (t filteredTable) listOmitted() []uint64 {
 	return slices.DeleteFunc(extentIDs, func(extentID uint64) bool { return !t.isOmitted(extentID) })
 }
 
-// classifyExtent records whether row may be deleted. Of the listed slots of its group, those in present have its file.
-// A drive that was offline during a deletion keeps its file.
+// classifyExtent records whether row may be deleted. Of the listed slots of its group, those in present have blocks of it.
+// A drive that was offline during a deletion keeps its file. An extent that lacks files is omitted unless the others decode it, whatever its row states.
 func (t filteredTable) classifyExtent(row *clusterpb.Extent, group *clusterpb.Group, present, listed erasure.SlotSet) {
 	absent := listed.Subtract(present)
 	if row.BlockCount == 0 && present.IsEmpty() || row.BlockCount > 0 && provesDeletion(row, present, absent) {
 		t.isDeleted[row.Id] = true
 		return
 	}
-	absent = absent.Subtract(row.MissingSlots())
 	var isUndecided bool
 	if geometry := erasure.Geometry(row.Geometry); row.BlockCount > 0 {
 		isUndecided = !absent.Intersect(geometry.Slots()).IsEmpty() && !geometry.IsDecodable(present)
@@ -189,7 +188,7 @@ func (c *Client) findNonMemberDrives(ctx context.Context, clusterMap *cluster.Ma
 	return addresses
 }
 
-// listShardHolders returns, by extent ID, the slots with a shard file on the drives of group or on otherDrives, and the slots
+// listShardHolders returns, by extent ID, the slots with blocks on the drives of group or on otherDrives, and the slots
 // whose drives were listed. It repeats the other listings for callTimeout, until half of the slots are listed.
 func (c *Client) listShardHolders(
 	ctx context.Context, clusterMap *cluster.Map, group *clusterpb.Group, otherDrives []drive.Address,
@@ -207,7 +206,9 @@ func (c *Client) listShardHolders(
 		defer mutex.Unlock()
 		listed = listed.Union(slots)
 		for _, file := range files {
-			holders[file.ExtentID] = holders[file.ExtentID].With(file.Slot)
+			if file.BlockCount > 0 { // A rebuild without sources leaves an empty file.
+				holders[file.ExtentID] = holders[file.ExtentID].With(file.Slot)
+			}
 		}
 	}
 	for {

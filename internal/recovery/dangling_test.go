@@ -78,3 +78,19 @@ func TestSeedThatMatchesByChanceMovesNoVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingSlotsDoNotHideADeletedExtent(t *testing.T) {
+	geometry := erasure.DefaultGeometry(12)
+	group := &clusterpb.Group{DriveIds: make([]uint64, 12)}
+	for missingCount := range 13 {
+		for _, present := range []erasure.SlotSet{{}, erasure.SlotSetOf(11)} {
+			row := &clusterpb.Extent{State: clusterpb.Extent_SEALED, Geometry: uint32(geometry), BlockCount: 1}
+			row.SetMissingSlots(geometry.Slots().Lowest(missingCount).Subtract(present))
+			table := filteredTable{isDeleted: map[uint64]bool{}, isUndecided: map[uint64]bool{}}
+			table.classifyExtent(row, group, present, geometry.Slots())
+			if !table.isOmitted(row.Id) || present.IsEmpty() && !table.isDeleted[row.Id] {
+				t.Errorf("with %d missing slots and files in the slots %v, the table is %+v, expected that it omits the extent", missingCount, present, table)
+			}
+		}
+	}
+}

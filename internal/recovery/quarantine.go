@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -41,7 +42,7 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 // the deletion keeps its file. The drives may still be opening, so it waits for an answer.
 func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) bool {
 	clusterMap := c.control.Map()
-	if row.BlockCount == 0 {
+	if row.BlockCount == 0 || slices.ContainsFunc(row.SalvagedShards, func(shard *clusterpb.SalvagedShard) bool { return shard.BlockCount > 0 }) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -50,7 +51,7 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 	for {
 		var mutex sync.Mutex
 		var absent, present erasure.SlotSet
-		extent.RunForSlots(geometry.Slots().Subtract(row.MissingSlots()), func(slot int) {
+		extent.RunForSlots(geometry.Slots(), func(slot int) {
 			states, err := c.drives.Verify(ctx, drive.ClassRepair, drive.LocateShard(clusterMap, row.Id, slot), 0, 1)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -66,14 +67,15 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 	}
 }
 
-// provesDeletion reports whether the extent of row is undecodable without the slots in absent, whose drives lack its file.
-// A missing slot counts as a holder while present is not empty, because its former drive may have the file.
+// provesDeletion reports whether the extent of row is undecodable without the slots in absent, whose drives lack its blocks.
+// Repair, inventories, scrubs and reads mark the slots of a deleted extent as missing, so such a mark never hides a deletion
+// that has left no file. While present is not empty, an unrepaired slot counts as a holder, because its former drive may have the file.
 func provesDeletion(row *clusterpb.Extent, present, absent erasure.SlotSet) bool {
 	geometry := erasure.Geometry(row.Geometry)
-	absent = absent.Intersect(geometry.Slots()).Subtract(row.MissingSlots())
-	holders := geometry.Slots().Subtract(absent)
-	if present.IsEmpty() {
-		holders = holders.Subtract(row.MissingSlots())
+	absent = absent.Intersect(geometry.Slots())
+	holders := geometry.Slots().Subtract(absent).Subtract(row.MissingSlots())
+	if !present.IsEmpty() {
+		holders = geometry.Slots().Subtract(absent).Union(row.UnrepairedSlots())
 	}
 	return !absent.IsEmpty() && !geometry.IsDecodable(holders)
 }

@@ -1,0 +1,30 @@
+# Repair hid deleted extents from a recovery
+
+## Found
+
+By a model that tested the operator's tools, in two scripts on real processes.
+
+## Symptom
+
+`attest --accept-data-loss` continued from copies that were older than the quarantine, and one data drive had died. It exited with 0 and listed no key, while 39 of 60 untouched objects gave status 500.
+Their repacked copies were intact, and the release let the collector delete them. After an interruption of 90 s, no drive had to fail. Plain `recover` likewise restored deleted keys of a full cluster without their data.
+
+## Cause
+
+The restored control has rows of extents that were deleted since. Repair starts as soon as control does, finds no file, marks every slot as missing, and leaves empty files.
+The recovery examines the files later, and ignored the absence of a file in a missing slot, because that is expected. With all slots missing nothing was absent, so the extent counted as intact, and its keys were neither relocated nor listed.
+
+## Fix
+
+The files decide, whatever the row says. An extent that lacks files, and that the remaining ones cannot decode, is always searched for copies; an empty file counts as absent.
+The marks only separate a deleted extent from an undecided one, which gives a warning: beside a remaining file, an unrepaired slot may still be on a former drive. The check of quarantined extents also reads the missing slots.
+
+Stopping repair until the audit was rejected on paper. That can take hours, inventories, scrubs and reads set the same marks, and the copies can have them already.
+
+## Test
+
+`TestAcceptedLossFindsTheCopiesOfADeletedExtentThatRepairHasMarked`, `TestRecoveryRemovesTheKeysOfAFreedExtentThatRepairHasMarked`, `TestMissingSlotsDoNotHideADeletedExtent`.
+
+## Cost
+
+A recovery now also lists, or warns of, the keys of an extent that had lost too many files before it.
