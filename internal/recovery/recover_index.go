@@ -39,6 +39,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if job.bases, err = c.chooseBases(surveyed, lost, found.manifests); err != nil {
 		return nil, err
 	}
+	abandonedMs := findAbandonedPointMs(job.bases, found.manifests)
 	var earlier *clusterpb.Header // It has the results of the earlier runs that await the release.
 	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		earlier = nil
@@ -46,8 +47,9 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 			earlier = header.CloneVT()
 		}
 		job.incarnation = surveyed.chooseIncarnation(found.manifests, header.RecoveryIncarnation)
-		if slices.ContainsFunc(job.bases, (*recoverypb.Base).GetIgnoresLog) { // The age of an abandoned replica is unknown.
+		if abandonedMs != 0 {
 			state.BeginIncarnation(header, job.incarnation)
+			header.RecoveryPointMs = selectEarlierMs(header.RecoveryPointMs, abandonedMs)
 		} else {
 			state.BeginIndexRestoration(header, job.incarnation, findCheckpointPointMs(found.manifests))
 		}
@@ -63,6 +65,7 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if result == nil || result.hasUnreportedGroups {
 		return result, err
 	}
+	result.addPoint(abandonedMs)
 	return result, errors.Join(err, c.recordIndexResult(ctx, job, result, earlier))
 }
 
@@ -101,6 +104,22 @@ func findCheckpointPointMs(manifests []*backuppb.Manifest) (startMs int64) {
 		}
 	}
 	return startMs
+}
+
+// findAbandonedPointMs returns a time before which the abandoned replicas among bases have every change, or zero if there are none.
+// That is the start of the last checkpoint that they have reached. Without one their age is unknown, so it is the earliest time.
+func findAbandonedPointMs(bases []*recoverypb.Base, manifests []*backuppb.Manifest) (pointMs int64) {
+	manifestIndex := backuppb.IndexManifests(manifests)
+	for _, base := range bases {
+		if !base.IgnoresLog {
+			continue
+		}
+		reached := slices.DeleteFunc(manifestIndex.Find(base.Span), func(manifest *backuppb.Manifest) bool { return manifest.Position.IsAfter(base.Position) })
+		for _, assignment := range backup.AssignKeys(base.Span, reached, (*backuppb.Manifest).GetSpan) {
+			pointMs = selectEarlierMs(pointMs, max(1, assignment.Candidate.GetStartMs()))
+		}
+	}
+	return pointMs
 }
 
 // listIncarnations returns the newest incarnation of all keys, in key order.

@@ -67,3 +67,33 @@ func TestRecoveryListsALostEmptyObject(t *testing.T) {
 		}
 	})
 }
+
+func TestAcceptedLossListsTheUploadsAfterTheCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		startTime := time.Now()
+		f.PutObjects(0, "kept", 1)
+		time.Sleep(fixture.MaxLostWrites)
+		copyTime, copies := time.Now(), f.CopyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		lost := f.PutObjects(0, "lost", 1)
+		time.Sleep(fixture.MaxLostWrites)
+		f.CrashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(fixture.MaxLostWrites)
+		point := f.AcceptDataLoss(f.ListNodes()...).IndexPoint
+		if point.Before(startTime.Add(-time.Minute)) || point.After(copyTime) {
+			t.Fatalf("the recovery point is %v, expected that of the checkpoint before the copies at %v", point, copyTime)
+		}
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.Recover(t.Context()) // It gives the client its map.
+		fixture.RequireNoError(t, err)
+		if unindexed, skippedCount, err := client.ListUnindexed(t.Context(), point); err != nil || len(unindexed) != 1 || unindexed[0].Key != lost[0] {
+			t.Errorf("the unindexed uploads are %v with %d skipped extents and the error %v, expected %v", unindexed, skippedCount, err, lost)
+		}
+	})
+}
