@@ -17,7 +17,9 @@ The recovery examines the files later, and ignored the absence of a file in a mi
 ## Fix
 
 The files decide, whatever the row says. An extent that lacks files, and that the remaining ones cannot decode, is always searched for copies; an empty file counts as absent.
-The marks only separate a deleted extent from an undecided one, which gives a warning: beside a remaining file, an unrepaired slot may still be on a former drive. The check of quarantined extents also reads the missing slots.
+The check of quarantined extents also reads the missing slots.
+The first fix still counted a missing slot as a holder beside a remaining file, because its former drive may have it. An inventory's marks look the same, so that exception is gone too.
+The listing includes the former drives that answer, and no row is removed without tombstones.
 
 Stopping repair until the audit was rejected on paper. That can take hours, inventories, scrubs and reads set the same marks, and the copies can have them already.
 

@@ -68,14 +68,14 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 }
 
 // provesDeletion reports whether the extent of row is undecodable without the slots in absent, whose drives lack its blocks.
-// Repair, inventories, scrubs and reads mark the slots of a deleted extent as missing, so such a mark never hides a deletion
-// that has left no file. While present is not empty, an unrepaired slot counts as a holder, because its former drive may have the file.
+// Repair, inventories, scrubs and reads mark the slots of a deleted extent as missing, so no such mark excuses an absent file.
+// While present is not empty, a missing slot whose drive has not answered counts as a holder.
 func provesDeletion(row *clusterpb.Extent, present, absent erasure.SlotSet) bool {
 	geometry := erasure.Geometry(row.Geometry)
 	absent = absent.Intersect(geometry.Slots())
-	holders := geometry.Slots().Subtract(absent).Subtract(row.MissingSlots())
-	if !present.IsEmpty() {
-		holders = geometry.Slots().Subtract(absent).Union(row.UnrepairedSlots())
+	holders := geometry.Slots().Subtract(absent)
+	if present.IsEmpty() {
+		holders = holders.Subtract(row.MissingSlots())
 	}
 	return !absent.IsEmpty() && !geometry.IsDecodable(holders)
 }
