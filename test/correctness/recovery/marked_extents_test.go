@@ -84,7 +84,9 @@ func TestRecoveryRemovesTheKeysOfAFreedExtentThatRepairHasMarked(t *testing.T) {
 		f.FailReads()
 		f.WipeIndexDisks(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
-		report := recoverAfterRepair(f, extentID, func(client *recovery.Client, ctx context.Context) (recovery.Report, error) { return client.Recover(ctx) })
+		report := recoverAfterRepair(f, extentID, func(client *recovery.Client, ctx context.Context) (recovery.Report, error) {
+			return client.Recover(ctx)
+		})
 		f.RequireReportedKeys(report, deleted, nil)
 		f.RequireKeys(0, kept, deleted)
 	})
