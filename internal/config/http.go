@@ -31,6 +31,9 @@ func (c *Cluster) LoadAdminCredentials() (*pki.Credentials, error) {
 // NewHTTPTransport does. It presents the certificate of credentials, which may be nil, to nodes.
 func (c *Cluster) NewAdminTransport(connectTimeout time.Duration, credentials *pki.Credentials) (*http.Transport, error) {
 	transport, err := c.S3.NewHTTPTransport()
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) { // Only the nodes need s3.certificate_file.
+		transport, err = S3{}.NewHTTPTransport()
+	}
 	if err != nil {
 		return nil, err
 	}
