@@ -50,6 +50,9 @@ const day = 24 * time.Hour
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
+	if count, isAmbiguous := strings.CutSuffix(strings.TrimSpace(string(text)), "M"); isAmbiguous && !strings.ContainsFunc(count, unicode.IsLetter) {
+		return fmt.Errorf("duration %q can mean minutes or months, expected a value such as \"1m\" for a minute or \"30d\" for 30 days", text)
+	}
 	normalized := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
 	dayCount, rest, hasDays := strings.Cut(normalized, "d")
 	if !hasDays {
