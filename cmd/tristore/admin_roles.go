@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // policyFlag is the content of the file that a flag names. It is empty only if the flag is absent, which can mean no restriction.
@@ -25,7 +25,7 @@ func (f *policyFlag) Set(path string) error {
 	if *f != "" {
 		return errors.New("expected one policy")
 	}
-	document, err := os.ReadFile(path)
+	document, err := textfile.Read(path)
 	if err == nil && len(document) == 0 {
 		err = errors.New("the file is empty")
 	}

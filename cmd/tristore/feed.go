@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/notification"
 	"github.com/tristore/tristore/internal/s3/feedclient"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/textfile"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -77,7 +78,7 @@ type feedFollower struct {
 // follow saves the cursor after it has printed a page, so a restart can repeat events but skips none.
 func (f *feedFollower) follow(client *feedclient.Client, ctx context.Context) error {
 	if f.cursorPath != "" {
-		saved, err := os.ReadFile(f.cursorPath)
+		saved, err := textfile.Read(f.cursorPath)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("--cursor-file: %w", err)
 		}

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -35,13 +33,8 @@ type Target struct {
 
 // ReadTarget decodes the first JSON value of input, without waiting for the end of input.
 func ReadTarget(input io.Reader) (Target, error) {
-	reader := bufio.NewReader(input)
-	const byteOrderMark = "\ufeff"
-	if start, _ := reader.Peek(len(byteOrderMark)); bytes.Equal(start, []byte(byteOrderMark)) {
-		_, _ = reader.Discard(len(byteOrderMark)) // The bytes are buffered.
-	}
 	var target Target
-	if err := json.NewDecoder(reader).Decode(&target); err != nil {
+	if err := json.NewDecoder(textfile.NewReader(input)).Decode(&target); err != nil {
 		return target, fmt.Errorf("decode target, which must be JSON as printed by `tristore dev --json`: %w", err)
 	}
 	return target, nil

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/pki"
 )
@@ -65,6 +67,7 @@ func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
 	}
 	for name, file := range map[string]string{
 		"BOM and CRLF":    "\ufeff" + strings.ReplaceAll(buildValidFile(), "\n", "\r\n"),
+		"UTF-16":          encodeUTF16(t, buildValidFile()),
 		"letter case":     strings.NewReplacer("region", "Region", "2GiB", "2 gib", "drives", "DRIVES").Replace(buildValidFile()),
 		"trailing slash":  strings.ReplaceAll(buildValidFile(), "/data/1", "/data/1/"),
 		"size as integer": strings.ReplaceAll(buildValidFile(), `"2GiB"`, "2147483648"),
@@ -97,6 +100,8 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		{"2GiB", "2 gigs", "memory_limit: invalid size"},
 		{"2GiB", "1,5GiB", "memory_limit: invalid size"},
 		{`"7d"`, `"12h1d"`, "invalid duration"},
+		{`"7d"`, `"1M"`, "can mean minutes or months"},
+		{`"7d"`, `"1.5 M"`, "can mean minutes or months"},
 		{`["/data/1", "/data/2"]`, `"/data/1"`, "nodes[0].drives is a string (/data/1), expected an array"},
 		{`"/data/1", "/data/2"`, `"/data/1,/data/2"`, "looks like several paths"},
 		{`"/data/1", "/data/2"`, `"/data/*"`, "wildcards are not expanded"},
@@ -160,7 +165,7 @@ index_directory = "/mnt/index"
 }
 
 func TestDurationsCombineDaysWithSmallerUnits(t *testing.T) {
-	for text, expected := range map[string]time.Duration{"1d12h": 36 * time.Hour, "1.5d": 36 * time.Hour, "2D 30m": 48*time.Hour + 30*time.Minute, "0": 0} {
+	for text, expected := range map[string]time.Duration{"1d12h": 36 * time.Hour, "1.5d": 36 * time.Hour, "2D 30m": 48*time.Hour + 30*time.Minute, "1H30M": 90 * time.Minute, "20MS": 20 * time.Millisecond, "0": 0} {
 		var actual Duration
 		if err := actual.UnmarshalText([]byte(text)); err != nil || actual.Duration != expected {
 			t.Errorf("%q is %v with error %v, expected %v", text, actual, err, expected)
@@ -298,5 +303,31 @@ func TestSecurityFilesWithByteOrderMarkAndCRLFLoad(t *testing.T) {
 	}
 	if issuedNames, err := parsed.InitializeSecurity(); err != nil || len(issuedNames) > 0 {
 		t.Errorf("InitializeSecurity issued %v with error %v, expected no certificate", issuedNames, err)
+	}
+}
+
+func encodeUTF16(t *testing.T, text string) string {
+	t.Helper()
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func TestRootKeyFileMayBeUTF16(t *testing.T) {
+	file := &Cluster{SecurityDirectory: t.TempDir()}
+	if err := os.WriteFile(file.RootKeyPath(), []byte(encodeUTF16(t, `{"access_key": "a", "secret_key": "s"}`)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if key, err := file.LoadRootKey(); err != nil || key.SecretKey != "s" {
+		t.Errorf("the key is %+v with the error %v, expected the secret key s", key, err)
+	}
+}
+
+func TestAdminTransportNeedsNoS3CertificateFile(t *testing.T) {
+	file := &Cluster{SecurityDirectory: t.TempDir(), S3: S3{CertificateFile: t.TempDir() + "/absent.crt"}}
+	if _, err := file.NewAdminTransport(time.Second, nil); err != nil {
+		t.Error(err)
 	}
 }

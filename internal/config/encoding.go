@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -11,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tristore/tristore/internal/textfile"
 )
 
 // Load reads the cluster file at path.
@@ -45,7 +48,10 @@ func Parse(contents []byte, baseDirectory string) (*Cluster, error) {
 // Decode returns a cluster file as it is written, without Complete.
 func Decode(contents []byte) (*Cluster, error) {
 	decoded := &Cluster{FormatVersion: 1}
-	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	contents, err := io.ReadAll(textfile.NewReader(bytes.NewReader(contents)))
+	if err != nil {
+		return nil, err
+	}
 	var document map[string]any
 	if err := toml.Unmarshal(contents, &document); err != nil {
 		return nil, describeDecodeError(err, contents)

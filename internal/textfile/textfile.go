@@ -1,13 +1,25 @@
-// Package textfile reads the UTF-8 files that operators may have saved with an editor.
+// Package textfile reads the files that operators may have saved with an editor, or by a redirection in PowerShell.
 package textfile
 
 import (
-	"bytes"
+	"io"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// Read returns the contents of the file at path without a leading byte order mark, which the decoders of JSON and PEM do not accept.
+// NewReader returns input as UTF-8 without a byte order mark. Input without one passes unchanged.
+func NewReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
+
+// Read returns the contents of the file at path, decoded by NewReader.
 func Read(path string) ([]byte, error) {
-	contents, err := os.ReadFile(path)
-	return bytes.TrimPrefix(contents, []byte("\ufeff")), err
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(NewReader(file))
 }
