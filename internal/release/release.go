@@ -85,6 +85,12 @@ const EarlyTombstones = Release060
 // QuarantineHolds adds the holds of running undelete commands to the header.
 const QuarantineHolds = Release060
 
+// FreedQuarantines lets an extent without an intact slot be quarantined while deletions are suspended.
+const FreedQuarantines = Release060
+
+// LoggedTimeEpochs adds the time epoch to change sets and manifests.
+const LoggedTimeEpochs = Release060
+
 // DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.
 const DownEpochs = Release050
 

@@ -99,7 +99,7 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	case previous.HasProvisionalSeal && m.workingMap.IsScrubbable(previous) && isScrubResult(previous, next):
 	case previous.State == clusterpb.Extent_OPEN || next.State < clusterpb.Extent_SEALED || next.State > clusterpb.Extent_QUARANTINED:
 		return reject(controlpb.Result_INVALID, "extent %016x cannot be updated from state %s to %s", next.Id, previous.State, next.State), nil
-	case next.State > previous.State && m.areDeletionsSuspended():
+	case next.State > previous.State && m.areDeletionsSuspended() && !m.isFreed(next):
 		return m.rejectSuspendedDeletion(next.Id), nil
 	case next.Epoch != previous.Epoch || next.Geometry != previous.Geometry || next.BlockCount != previous.BlockCount:
 		return reject(controlpb.Result_INVALID, "the update of extent %016x changes its epoch, geometry or block count", next.Id), nil
@@ -109,6 +109,11 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	}
 	m.recordProgress(previous, next)
 	return &controlpb.Result{Extents: []*clusterpb.Extent{next}}, m.storeExtent(writer, previous, next)
+}
+
+// isFreed reports whether row has no slot that a suspension of deletions could keep. A recovery quarantines such an extent.
+func (m *Machine) isFreed(row *clusterpb.Extent) bool {
+	return m.workingMap.StoredVersion() >= release.FreedQuarantines && row.BlockCount > 0 && erasure.Geometry(row.Geometry).Slots().Subtract(row.MissingSlots()).IsEmpty()
 }
 
 // isRepairResult reports whether next differs from previous at most by rebuilt or salvaged slots, and by the copy of a move.
