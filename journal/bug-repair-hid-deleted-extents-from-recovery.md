@@ -23,6 +23,9 @@ The listing includes the former drives that answer, and no row is removed withou
 
 Stopping repair until the audit was rejected on paper. That can take hours, inventories, scrubs and reads set the same marks, and the copies can have them already.
 
+Since an inventory follows each opening of a drive, those marks appear in every such recovery, and health showed `STRIPES_UNDECODABLE` until the release, when the collector can search the index.
+From cluster version 7, the recovery therefore quarantines a deleted extent that has tombstones and no references. One without tombstones keeps the finding until the release: it may be a lost output of the repacker, which a repeated recovery must still see.
+
 ## Test
 
 `TestAcceptedLossFindsTheCopiesOfADeletedExtentThatRepairHasMarked`, `TestRecoveryRemovesTheKeysOfAFreedExtentThatRepairHasMarked`, `TestMissingSlotsDoNotHideADeletedExtent`.

@@ -49,6 +49,9 @@ func (c *Client) reportDanglingKeys(ctx context.Context, report *Report) error {
 	if err != nil {
 		return fmt.Errorf("audit the index: %w", err)
 	}
+	if err := c.quarantineFreedExtents(ctx, table, entries); err != nil {
+		return fmt.Errorf("quarantine the deleted extents: %w", err)
+	}
 	var keys []DanglingKey
 	for _, entry := range entries {
 		if table.isUndecided[entry.ExtentID] {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,13 +15,17 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/audit"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
+
+// maxConcurrentUpdates bounds the concurrent changes of extent rows.
+const maxConcurrentUpdates = 256
 
 // undoQuarantines returns the quarantined object extents to the collector. Their proofs may rest on relocations
 // and deletions that the recovered ranges lack.
 func (c *Client) undoQuarantines(ctx context.Context) error {
-	const maxConcurrentUpdates = 256
 	var updates errgroup.Group
 	updates.SetLimit(maxConcurrentUpdates)
 	err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: c.control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
@@ -34,6 +39,38 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 		}
 		return nil
 	})
+	return errors.Join(err, updates.Wait())
+}
+
+// quarantineFreedExtents repeats the quarantine of the deleted extents of table that have tombstones, and to which none of entries refers.
+// Health would report them as undecodable until the release. Any other one stays sealed, because it may be a lost output of the repacker.
+func (c *Client) quarantineFreedExtents(ctx context.Context, table filteredTable, entries []audit.DanglingEntry) error {
+	clusterMap := c.control.Map()
+	isFreed := maps.Clone(table.isDeleted)
+	for _, entry := range entries {
+		delete(isFreed, entry.ExtentID)
+	}
+	if !clusterMap.Supports(release.FreedQuarantines) {
+		return nil
+	}
+	extentIDs := slices.Collect(maps.Keys(isFreed))
+	evidence := c.collectEvidence(ctx, clusterMap, extentIDs)
+	rows, err := c.control.GetExtents(ctx, slices.DeleteFunc(extentIDs, func(extentID uint64) bool { return !evidence.isCollected(extentID) }))
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	for _, row := range rows {
+		updates.Go(func() error {
+			_, err := cluster.ModifyExtent(ctx, c.control, row, func(current *clusterpb.Extent) bool {
+				if current.State != clusterpb.Extent_SEALED || current.BlockCount == 0 {
+					return false
+				}
+				current.State = clusterpb.Extent_QUARANTINED
+				current.SetMissingSlots(erasure.Geometry(current.Geometry).Slots())
+				return true
+			})
+			return err
+		})
+	}
 	return errors.Join(err, updates.Wait())
 }
 
