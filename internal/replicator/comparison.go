@@ -156,10 +156,38 @@ func (c *comparison) matchVersions(ctx context.Context) error {
 		}
 		// A missing copy takes the former origin too, which alone precedes that of the newer version.
 		if from := getRestoredFrom(entry.Key, version); from.origin != nil && (hasNewerMatch || c.backup.getBestCopy(from.versionIdentity) != nil) {
-			c.restoredFrom[entry.VersionID], c.isListed[from.versionIdentity], hasNewerMatch = from, true, true
+			c.restoredFrom[entry.VersionID], hasNewerMatch = from, true
 		}
 	}
+	if hasNewerMatch {
+		c.dropLaterRestorations()
+	}
+	for _, from := range c.restoredFrom {
+		c.isListed[from.versionIdentity] = true
+	}
 	return nil
+}
+
+// dropLaterRestorations keeps the matches that have the order of their copies. An undelete repeats a restored version
+// above later ones, and the repetition needs a copy of its own.
+func (c *comparison) dropLaterRestorations() {
+	positions := map[versionIdentity]int{}
+	for position, copied := range c.backup.sortBestCopies() {
+		positions[copied.origin.versionIdentity] = position
+	}
+	lastPosition := -1
+	for _, entry := range slices.Backward(c.source) {
+		position, hasCopy := positions[c.getCopyIdentity(entry)]
+		_, isRestored := c.restoredFrom[entry.VersionID]
+		switch {
+		case entry.IsDeleteMarker || isRestored && !hasCopy && lastPosition < len(positions):
+		case hasCopy && position > lastPosition:
+			lastPosition = position
+		default:
+			delete(c.restoredFrom, entry.VersionID)
+			lastPosition = len(positions)
+		}
+	}
 }
 
 // getCopyIdentity returns the identity in the origin of a copy of entry.

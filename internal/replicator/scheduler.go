@@ -21,6 +21,8 @@ const (
 	maxRetriesInFlight = 32
 	// A task reads no more events or listings while it has maxActiveKeys.
 	maxActiveKeys = 10_000
+	// maxFailingKeys may stay active although they belong in the failure list. That leaves room for the others, also in a scan.
+	maxFailingKeys = 500
 	// A key moves to the failure list after maxRefusals errors that can concern only itself, or after maxFailingTime of any
 	// errors. Only those count after which the target has answered the check of its versioning, so an outage lists no key.
 	maxRefusals          = 6
@@ -196,6 +198,12 @@ func (s *scheduler) retryOperation(operation func() error) error {
 	}
 }
 
+func (s *scheduler) countErrors() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.errorCount
+}
+
 func (s *scheduler) addErrorCount(delta int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -281,8 +289,8 @@ func (a *keyAttempts) run(key string) (isListed bool, _ error) {
 			a.addErrorCount(-1)
 		}
 		if isPermanent || listedError != "" || failingTime >= maxFailingTime {
-			// A key without room in the list costs a scan. One that may recover continues instead, while the task has capacity.
-			if isListed = a.listFailure(err, listedError == ""); isListed || isPermanent && !errors.Is(err, errUnreadable) || a.countActiveKeys() > maxActiveKeys/2 {
+			// A key without room in the list costs a scan. One that may recover continues instead, unless too many do.
+			if isListed = a.listFailure(err, listedError == ""); isListed || isPermanent && !errors.Is(err, errUnreadable) || a.countErrors() > maxFailingKeys {
 				return isListed, err
 			}
 		}

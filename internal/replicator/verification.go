@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -23,6 +24,8 @@ const (
 	readFailureWeight = 4
 	// maxRepairs bounds the copies of a version at a target that damages each of them.
 	maxRepairs = 2
+	// maxListingAttempts give a target 4 s to list a new key.
+	maxListingAttempts = 5
 	// corruptCount counts the copies whose bytes are wrong or unreadable although their headers are right.
 	corruptCount = "corrupt_versions"
 )
@@ -147,12 +150,13 @@ func (c *comparison) repairCopy(ctx context.Context, entry object.ListEntry, cau
 
 // confirmCopy reads a new copy back. isFirst means that the target has yet to show that it lists the key.
 func (c *comparison) confirmCopy(ctx context.Context, entry object.ListEntry, created *remoteVersion, isFirst bool) error {
-	if isFirst {
+	var backoff jobs.Backoff
+	for attempt := 1; isFirst; attempt++ {
 		listedKey, err := c.target.listVersions(c.name, "", 1).peekKey(ctx)
 		if err != nil {
 			return err
 		}
-		if listedKey != c.name {
+		if isFirst = listedKey != c.name; isFirst && (attempt == maxListingAttempts || !backoff.Wait(ctx)) {
 			return errUnusableName
 		}
 	}

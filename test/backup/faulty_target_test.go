@@ -39,11 +39,17 @@ type faultyTarget struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	events []string
-	// writesByVersionID has the numbers of the writes that the target's versions have copied.
-	writesByVersionID map[string]int
-	// absences has the periods in which the source has lacked each write.
-	absences      map[int][]absence
-	deletionTimes map[int][]time.Time
+	// sourcesByVersionID has the versions that the target's versions have copied.
+	sourcesByVersionID map[string]sourceVersion
+	versionsByKey      map[string][]sourceVersion
+	// absences has the periods in which the source has lacked each version.
+	absences      map[sourceVersion][]absence
+	deletionTimes map[sourceVersion][]time.Time
+}
+
+type sourceVersion struct {
+	writeNumber int
+	versionID   string
 }
 
 // absence has no end while it lasts.
@@ -51,7 +57,10 @@ type absence struct{ start, end time.Time }
 
 func startFaultyTarget(f *fixture, seed uint64) *faultyTarget {
 	random := rand.New(rand.NewPCG(seed, 1))
-	t := &faultyTarget{fixture: f, random: random, writesByVersionID: map[string]int{}, absences: map[int][]absence{}, deletionTimes: map[int][]time.Time{}}
+	t := &faultyTarget{
+		fixture: f, random: random, sourcesByVersionID: map[string]sourceVersion{}, versionsByKey: map[string][]sourceVersion{},
+		absences: map[sourceVersion][]absence{}, deletionTimes: map[sourceVersion][]time.Time{},
+	}
 	var endpoint http.Handler
 	if *endpointURL != "" {
 		endpoint = f.connectEndpoint()
@@ -147,10 +156,10 @@ func (t *faultyTarget) apply(w http.ResponseWriter, r *http.Request, sendTime ti
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if number, err := strconv.Atoi(r.Header.Get(writeHeader)); err == nil && response.Code == http.StatusOK {
-		t.writesByVersionID[versionID] = number
+		t.sourcesByVersionID[versionID] = sourceVersion{number, strings.Fields(r.Header.Get("X-Amz-Meta-Tristore-Origin"))[3]}
 	}
-	if number, isCopy := t.writesByVersionID[r.URL.Query().Get("versionId")]; isCopy && r.Method == http.MethodDelete && !r.URL.Query().Has("tagging") {
-		t.deletionTimes[number] = append(t.deletionTimes[number], sendTime)
+	if version, isCopy := t.sourcesByVersionID[r.URL.Query().Get("versionId")]; isCopy && r.Method == http.MethodDelete && !r.URL.Query().Has("tagging") {
+		t.deletionTimes[version] = append(t.deletionTimes[version], sendTime)
 	}
 }
 
@@ -161,15 +170,16 @@ func (t *faultyTarget) endFaults() {
 }
 
 // recordPresence follows a change of a key that began at startTime.
-func (t *faultyTarget) recordPresence(writes, present []int, startTime time.Time) {
+func (t *faultyTarget) recordPresence(key string, present []sourceVersion, startTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, number := range writes {
-		absences := t.absences[number]
+	t.versionsByKey[key] = append(t.versionsByKey[key], present...)
+	for _, version := range t.versionsByKey[key] {
+		absences := t.absences[version]
 		switch isAbsent := len(absences) > 0 && absences[len(absences)-1].end.IsZero(); {
-		case !isAbsent && !slices.Contains(present, number):
-			t.absences[number] = append(absences, absence{start: startTime})
-		case isAbsent && slices.Contains(present, number):
+		case !isAbsent && !slices.Contains(present, version):
+			t.absences[version] = append(absences, absence{start: startTime})
+		case isAbsent && slices.Contains(present, version):
 			absences[len(absences)-1].end = time.Now()
 		}
 	}
@@ -179,13 +189,13 @@ func (t *faultyTarget) recordPresence(writes, present []int, startTime time.Time
 func (t *faultyTarget) checkDeletionDelays() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for number, times := range t.deletionTimes {
+	for version, times := range t.deletionTimes {
 		deletionTime := slices.MinFunc(times, time.Time.Compare)
-		if !slices.ContainsFunc(t.absences[number], func(period absence) bool {
+		if !slices.ContainsFunc(t.absences[version], func(period absence) bool {
 			dueTime := period.start.Add(modelDelay)
 			return !deletionTime.Before(dueTime) && (period.end.IsZero() || !period.end.Before(dueTime))
 		}) {
-			t.t.Errorf("a copy of write %d was deleted at %v, and the source lacked it during %v", number, deletionTime, t.absences[number])
+			t.t.Errorf("a copy of version %v was deleted at %v, and the source lacked it during %v", version, deletionTime, t.absences[version])
 		}
 	}
 }

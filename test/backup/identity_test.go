@@ -5,9 +5,11 @@ import (
 	"crypto/md5"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,6 +140,53 @@ func TestLateCopyOfUnversionedObjectDoesNotBecomeCurrent(t *testing.T) {
 				f.t.Errorf("bucket %s has %q, expected the late copy, and the source's object last", bucket, history)
 			}
 		}
+	})
+}
+
+// After a small step back, the time floor gives every write the same date.
+func TestOverwriteWithSameDateAndETagIsCopied(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.addDestination(0, false)
+		f.startReplication(withoutMarkers)
+		f.waitForRecoveryPoint()
+		f.putObject(source, "floor", "")
+		f.stepClusterTime(-40 * time.Second)
+		time.Sleep(3 * time.Second)
+		for _, header := range []http.Header{{"X-Amz-Meta-Album": {"old"}}, {"X-Amz-Meta-Album": {"new"}}, {"X-Amz-Meta-Album": {"new"}, "X-Amz-Tagging": {"a=b"}}} {
+			f.putWithHeader(source, "key", "content", header)
+			time.Sleep(3 * time.Second)
+		}
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestOldListingOfScanDuplicatesNoVersion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putObject(source, "key", "1")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		isListed, isCopied := make(chan struct{}), make(chan struct{})
+		markListed := sync.OnceFunc(func() { close(isListed) })
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodPut {
+				<-isListed
+			}
+			if query := r.URL.Query(); !query.Has("versions") || query.Get("prefix") != "" {
+				next.ServeHTTP(w, r)
+				return
+			}
+			response := httptest.NewRecorder()
+			next.ServeHTTP(response, r)
+			markListed()
+			<-isCopied
+			_, _ = w.Write(response.Body.Bytes()) // The client may have left.
+		})
+		f.putObject(source, "key", "2")
+		f.putObject(source, "key", "1")
+		f.startVerification()
+		time.Sleep(5 * time.Second)
+		close(isCopied)
+		f.waitForJob("verification", "the verification", func(job adminapi.Job) bool { return job.Finished })
+		f.expectContents(target, map[string][]string{"key": {"1", "2", "1"}})
 	})
 }
 

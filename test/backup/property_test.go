@@ -163,28 +163,28 @@ func (m *model) applyWrite(key string) {
 	})
 }
 
-// applyChange tells the target since when the source lacks each write.
+// applyChange tells the target since when the source lacks each version.
 func (m *model) applyChange(key string, change func()) {
 	startTime := time.Now()
 	change()
 	present := m.listWrites(key)
-	m.target.recordPresence(m.writes[key], present, startTime)
+	m.target.recordPresence(key, present, startTime)
 	m.target.logEvent("source %q has %v", key, present)
 }
 
-// listWrites returns the numbers of the key's versions, oldest first, and then zero if its current one is a delete marker.
-func (m *model) listWrites(key string) (numbers []int) {
+// listWrites returns the key's versions, oldest first, and then the zero value if its current one is a delete marker.
+func (m *model) listWrites(key string) (versions []sourceVersion) {
 	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: new(source), Prefix: &key}))(m.fixture)
 	for _, version := range slices.Backward(page.Versions) {
 		if *version.Key == key {
 			header, _ := m.sendRequest(http.MethodHead, source, key, "versionId="+*version.VersionId, "", nil)
-			numbers = append(numbers, require(strconv.Atoi(header.Get(writeHeader)))(m.fixture))
+			versions = append(versions, sourceVersion{require(strconv.Atoi(header.Get(writeHeader)))(m.fixture), *version.VersionId})
 		}
 	}
 	if slices.ContainsFunc(page.DeleteMarkers, func(marker types.DeleteMarkerEntry) bool { return *marker.Key == key && *marker.IsLatest }) {
-		numbers = append(numbers, 0)
+		versions = append(versions, sourceVersion{})
 	}
-	return numbers
+	return versions
 }
 
 // applyUndelete covers every key that begins with prefix.
@@ -193,7 +193,7 @@ func (m *model) applyUndelete(prefix string) {
 	defer client.Close()
 	since := time.Now().Add(-time.Duration(1+m.random.IntN(10)) * time.Second)
 	request := recovery.UndeleteRequest{Bucket: source, Prefix: prefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
-	before := map[string][]int{}
+	before := map[string][]sourceVersion{}
 	for _, key := range m.keys {
 		before[key] = m.listWrites(key)
 	}
@@ -202,8 +202,8 @@ func (m *model) applyUndelete(prefix string) {
 		m.applyChange(key, func() {
 			if after := m.listWrites(key); !slices.Equal(after, before[key]) {
 				m.isUndeleted[key] = true
-				if len(after) > 0 && after[len(after)-1] != 0 {
-					m.writes[key] = append(m.writes[key], after[len(after)-1])
+				if len(after) > 0 && after[len(after)-1].writeNumber != 0 {
+					m.writes[key] = append(m.writes[key], after[len(after)-1].writeNumber)
 				}
 			}
 		})

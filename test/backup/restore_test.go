@@ -118,6 +118,23 @@ func TestRestoredBucketReusesItsBackup(t *testing.T) {
 	})
 }
 
+func TestUndeletedRestoredVersionGetsItsOwnCopy(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		f.deleteAllVersions(source)
+		f.restoreInto(source)
+		f.putObject(source, "key", "2")
+		// An undelete writes the former row again, with all its headers.
+		page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: new(source)}))(f)
+		header, _ := f.sendRequest(http.MethodHead, source, "key", "versionId="+*page.Versions[1].VersionId, "", nil)
+		f.putWithHeader(source, "key", "1", http.Header{"X-Tristore-Restored-From": header["X-Tristore-Restored-From"]})
+		f.waitForRecoveryPoint()
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "1"}})
+	})
+}
+
 func TestRestorationIntoSourceKnowsOriginals(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.putObject(source, "newest lost", "1")
