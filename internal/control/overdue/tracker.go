@@ -3,7 +3,7 @@
 // It performs no I/O.
 //
 // An age runs from the first scan that found the work needed and possible. It therefore starts over when an absent
-// drive returns, and with a new control leader, and no step of the cluster time changes it.
+// drive returns, and when the node restarts, and no step of the cluster time changes it.
 package overdue
 
 import (

@@ -44,8 +44,6 @@ type leader struct {
 	rewrites        *rewrite.Queue
 	// finishedScrubMs is that of state.Lister.
 	finishedScrubMs atomic.Int64
-	// overdueWork is nil before the first scan.
-	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 
 	// largeChangeToken is full while a large change of a bucket is admitted; see admitBucketChange.
 	largeChangeToken chan struct{}
@@ -87,7 +85,6 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })
 		goroutines.Go(func() { l.runKeyRing(ctx) })
-		goroutines.Go(func() { l.runOverdueScans(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {

@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/encryption"
@@ -101,6 +102,8 @@ type Server struct {
 	leader  atomic.Pointer[leader]
 	// deletionStateReader belongs to host, and is set before a leader starts.
 	deletionStateReader atomic.Pointer[deletionStateReader]
+	// overdueWork is nil before the first scan.
+	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 }
 
 // Open opens the control store, creates the control group if the cluster is new, and serves.
@@ -186,6 +189,7 @@ func (s *Server) serveHost(ctx context.Context, host *replication.Host) {
 	goroutines.Go(func() { s.followConnectivity(ctx, host) })
 	goroutines.Go(func() { s.runConsistencyChecks(ctx, host) })
 	goroutines.Go(func() { s.runSecretPurge(ctx, host) })
+	goroutines.Go(func() { s.runOverdueScans(ctx, host) })
 
 	var leaderTerm uint64
 	stopLeader := func() {}

@@ -12,13 +12,26 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
 
-// The collector hangs, so no job reports a failure.
 func TestStalledCollectionIsReportedUntilItContinues(t *testing.T) {
 	t.Parallel()
+	runStalledCollection(t, func(*fixture.Fixture) {})
+}
+
+func TestAgeOfOverdueWorkContinuesUnderANewControlLeader(t *testing.T) {
+	t.Parallel()
+	runStalledCollection(t, func(f *fixture.Fixture) {
+		leaderIndex, _ := f.FindLeader(node.ControlStoreDirectory)
+		f.EnsureLeader((leaderIndex+1)%3, node.ControlStoreDirectory)
+	})
+}
+
+// runStalledCollection calls interrupt shortly before the bound. The collector hangs, so no job reports a failure.
+func runStalledCollection(t *testing.T, interrupt func(*fixture.Fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		resumed := make(chan struct{})
 		resume := sync.OnceFunc(func() { close(resumed) })
@@ -46,6 +59,7 @@ func TestStalledCollectionIsReportedUntilItContinues(t *testing.T) {
 		if isReported() {
 			t.Fatal("WORK_OVERDUE is reported within the bound")
 		}
+		interrupt(f)
 		time.Sleep(50 * time.Second)
 		if !isReported() {
 			t.Fatal("WORK_OVERDUE is not reported after the bound")
