@@ -140,8 +140,10 @@ func (f *Formatter) addGaps(message *Message, span keyspan.Span, reason string) 
 	isAdded := map[string]bool{}
 	for _, rule := range f.Rules {
 		clipped := span.Intersect(keyspan.Span{Start: []byte(rule.Prefix), End: keyspan.PrefixEnd([]byte(rule.Prefix))})
-		if !isAdded[rule.Prefix] && clipped.Contains(clipped.Start) {
-			message.Gaps = append(message.Gaps, Gap{f.Bucket.Name, f.encodeKey(string(clipped.Start)), f.encodeKey(string(clipped.End)), reason})
+		startKey, hasStart := roundUpToUTF8(string(clipped.Start))
+		endKey, _ := roundUpToUTF8(string(clipped.End))
+		if !isAdded[rule.Prefix] && hasStart && clipped.Contains([]byte(startKey)) {
+			message.Gaps = append(message.Gaps, Gap{f.Bucket.Name, f.encodeKey(startKey), f.encodeKey(endKey), reason})
 		}
 		isAdded[rule.Prefix] = true
 	}
