@@ -1,9 +1,12 @@
 package node
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +46,26 @@ func TestCertificateIsReloadedOnlyWhenItsKeyMatches(t *testing.T) {
 			time.Sleep(certificateReloadInterval)
 			if certificate, _ := tlsConfig.GetCertificate(nil); certificate.Leaf.Subject.CommonName != step.expectedName {
 				t.Fatalf("certificate %s after replacing the %s file, expected %s", certificate.Leaf.Subject, step.extension, step.expectedName)
+			}
+		}
+	})
+}
+
+func TestGatewayFollowsTheValidityOfItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var served atomic.Pointer[tls.Certificate]
+		n := &Node{
+			self:      &config.Node{Roles: []config.Role{config.RoleGateway}},
+			tlsConfig: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return served.Load(), nil }},
+		}
+		served.Store(&tls.Certificate{Leaf: &x509.Certificate{}})
+		n.followCertificateValidity()
+		defer n.closers[0]()
+		for _, expiry := range []time.Time{time.Now(), time.Now().Add(time.Hour)} {
+			served.Store(&tls.Certificate{Leaf: &x509.Certificate{NotAfter: expiry}})
+			time.Sleep(certificateReloadInterval + time.Millisecond)
+			if validity := n.certificateValidity.Load(); validity.GetNotAfterMs() != expiry.UnixMilli() {
+				t.Errorf("the validity is %v, expected an end at %v", validity, expiry)
 			}
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -21,11 +22,14 @@ import (
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/internal/worker"
 )
 
 // A store purges up to one part in staggerDivisor of the cycle early, so that those of a cell compact at different times.
 const staggerDivisor = 4
+
+const startPollInterval = 500 * time.Millisecond
 
 // Surveyor asks all index stores for their state.
 type Surveyor interface {
@@ -50,13 +54,31 @@ type Config struct {
 	RemoveScratchDirectory func() error
 }
 
-type purger struct{ Config }
+type purger struct {
+	Config
+	// loadMutex serializes loadTimes.
+	loadMutex *sync.Mutex
+}
 
 // Start runs the job once per collection interval, until the result is closed.
 func Start(config Config) *worker.Group {
 	workers := worker.NewGroup()
-	maintenance.RepeatEachInterval(workers, config.Source, purger{config}.runRound)
+	p := purger{config, new(sync.Mutex)}
+	workers.Go(p.startFirstPeriod)
+	maintenance.RepeatEachInterval(workers, config.Source, p.runRound)
 	return workers
+}
+
+// startFirstPeriod does not wait for the first round, because only the process that has created a store knows that it is new.
+func (p purger) startFirstPeriod(ctx context.Context) {
+	for timing.Sleep(ctx, startPollInterval) {
+		if host := p.FindHost(); host != nil && p.Clock.IsTimeKnown() && p.Source.Map().HasErasurePeriod() {
+			if host.IsStoreNew() {
+				_, _ = p.loadTimes(host) // The first round repeats this, and reports a failure.
+			}
+			return
+		}
+	}
 }
 
 func (p purger) runRound(ctx context.Context) {
@@ -86,6 +108,8 @@ func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, 
 	if host == nil {
 		return nil, errors.New("the store is not open")
 	}
+	p.loadMutex.Lock()
+	defer p.loadMutex.Unlock()
 	times, err := host.ReadErasureTimes()
 	nowMs := p.Clock.Now().UnixMilli()
 	times.ErasedBeforeMs = cluster.DiscardFutureTime(times.ErasedBeforeMs, nowMs)
