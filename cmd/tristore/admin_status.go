@@ -256,6 +256,9 @@ func printProgress(output io.Writer, report progressReport) {
 	fields.addField("Repair", "%s; %s rebuilt in total", describeProgress(report.Repair), formatBytes(report.Repair.CompletedBytes))
 	fields.addField("Moves", "%s; %s copied in total", describeProgress(report.Moves), formatBytes(report.Moves.CompletedBytes))
 	fields.addField("Recovery", "%d extents await a seal, %d two-site extents await re-encoding", report.Redundancy.AbandonedExtents, report.Redundancy.TwoSiteExtents)
+	if count := report.Redundancy.UnmeasuredTwoSiteExtents; count > 0 {
+		fields.addField("", "%d of those wait until the extents that were open with them are sealed, after extent_max_age, and collected", count)
+	}
 	fields.addField("Scrub", "%s every %s; longest unverified time %s", formatBytes(scrub.TotalBytes), formatSeconds(scrub.PeriodSeconds), formatSeconds(scrub.OldestSeconds))
 	if scrub.PassSeconds > 0 {
 		fields.addField("", "%s/s, which is one pass in %s", formatBytes(scrub.BytesPerSecond), formatSeconds(scrub.PassSeconds))

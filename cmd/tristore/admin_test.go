@@ -51,6 +51,11 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		}, "in 3 extents, of which 2 lack a site", 0},
 		{"buckets", adminapi.BucketList{Buckets: []adminapi.Bucket{{Name: "photos"}}}, "unknown", 0},
 		{"progress", adminapi.Status{}, "", 1},
+		{"progress", adminapi.Status{
+			Control: adminapi.ControlStatus{Reachable: true}, Redundancy: adminapi.Redundancy{TwoSiteExtents: 3, UnmeasuredTwoSiteExtents: 2},
+		}, "2 of those wait until", 0},
+		{"erase status", adminapi.Erasure{Remaining: []adminapi.ErasureLocation{{}}}, "No erasure is requested", exitWarning},
+		{"erase status", adminapi.Erasure{Overdue: true, Remaining: []adminapi.ErasureLocation{{}}}, "may remain in", exitWarning},
 		{"safe-to-stop a", adminapi.SafetyResult{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
 		{"verify photos key", adminapi.ObjectLocation{}, "Object", exitCritical},
 		{"ranges", adminapi.RangeList{Ranges: []adminapi.Range{{Start: adminapi.Boundary{BucketID: 1, Bucket: "b", Key: "\x1b[2J\n"}}}}, `"b/\x1b[2J\n"`, 0},

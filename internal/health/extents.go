@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
@@ -72,6 +73,9 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 			histogram[margin] = adminapi.MarginCount{Margin: margin, ExtentCount: bar.ExtentCount + class.ExtentCount, DataBytes: bar.DataBytes + countDataBytes(class)}
 			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite && !class.IsRecovery {
 				redundancy.TwoSiteExtents += class.ExtentCount
+				if class.RepackReason < clusterpb.RepackReason_PACK {
+					redundancy.UnmeasuredTwoSiteExtents += class.ExtentCount
+				}
 			}
 		}
 	}
@@ -122,6 +126,7 @@ func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 		capacity.RepackBacklogBytes += byteCount
 		capacity.RepackBacklogExtents += extentCount
 	}
+	capacity.RepackOverdue = slices.ContainsFunc(s.Status.GetOverdueWork(), func(work *controlpb.OverdueWork) bool { return work.Kind == controlpb.OverdueWork_REWRITE })
 	// The drives report less than the table holds while shards are missing or offline.
 	tableBytes := capacity.LiveBytes + capacity.PaddingBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes + capacity.RecoveryBytes
 	capacity.ShardBytes = max(capacity.ShardBytes, tableBytes)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
@@ -23,5 +24,18 @@ func TestUnmeasuredTwoSiteExtentIsInTheRepackBacklog(t *testing.T) {
 	m.class.Geometry = uint32(geometry)
 	if capacity := m.takeSnapshot().DescribeStatus().Capacity; capacity.RepackBacklogExtents != 1 || capacity.RepackBacklogBytes != capacity.LiveBytes {
 		t.Errorf("the capacity is %+v, expected all live bytes in the repack backlog", capacity)
+	}
+}
+
+func TestStatusSaysWhyRewritesWaitAndWhetherTheyAreLate(t *testing.T) {
+	m := newModel()
+	geometry, _ := erasure.TwoSiteGeometry(12, 0)
+	m.class.Geometry = uint32(geometry)
+	if status := m.takeSnapshot().DescribeStatus(); status.Redundancy.UnmeasuredTwoSiteExtents != 1 || status.Capacity.RepackOverdue {
+		t.Errorf("the status is %+v, expected one unmeasured extent and no late rewrite", status)
+	}
+	m.class.RepackReason, m.Status.OverdueWork = clusterpb.RepackReason_REENCODE, []*controlpb.OverdueWork{{Kind: controlpb.OverdueWork_REWRITE}}
+	if status := m.takeSnapshot().DescribeStatus(); status.Redundancy.UnmeasuredTwoSiteExtents != 0 || !status.Capacity.RepackOverdue {
+		t.Errorf("the status is %+v, expected no unmeasured extent and a late rewrite", status)
 	}
 }

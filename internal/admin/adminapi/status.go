@@ -136,6 +136,8 @@ type Redundancy struct {
 	Histogram []MarginCount `json:"histogram"`
 	// TwoSiteExtents were written during a site outage and await re-encoding.
 	TwoSiteExtents uint64 `json:"two_site_extents"`
+	// UnmeasuredTwoSiteExtents are those among them whose re-encoding waits for the seal of the other extents of their epoch.
+	UnmeasuredTwoSiteExtents uint64 `json:"unmeasured_two_site_extents"`
 	// AbandonedExtents are open extents that await a recovery seal, counted up to 10,000.
 	AbandonedExtents uint32 `json:"abandoned_extents"`
 }
@@ -172,6 +174,8 @@ type Capacity struct {
 	// The object bytes and the extents that await repacking, compaction or re-encoding, whether or not they are due.
 	RepackBacklogBytes   uint64 `json:"repack_backlog_bytes"`
 	RepackBacklogExtents uint64 `json:"repack_backlog_extents"`
+	// RepackOverdue reports that one of them has missed the deadline of its rewrite.
+	RepackOverdue bool `json:"repack_overdue"`
 
 	// TwoSiteWriteBytes is what clients can still write without the absent site or, if there is none, without any one site.
 	TwoSiteWriteBytes uint64 `json:"two_site_write_bytes"`
