@@ -14,7 +14,8 @@ go-oidc leaves `azp` and the type to its caller. It decodes with `encoding/json`
 
 ## Fix
 
-go-jose's `jwt` package decodes the claims. It compares names exactly, and refuses a repeated one. `azp` must be the audience if it is present, and must be present if `aud` has another entry.
+go-jose's `jwt` package decodes the claims. It compares names exactly, and refuses a repeated one. If `aud` has another entry, `azp` must be the audience.
+The first version required that of every `azp`. A tester showed that this locks out the tokens of Google Sign-In on Android, whose only audience is the server and whose `azp` is the app.
 Refusing every further audience was rejected: a token whose `azp` is the audience was issued to this client.
 
 No claim marks an ID token, so the other kinds are recognized: by the header `typ`, by `events`, and by the claims `typ` of Keycloak and `token_use` of Cognito. The last two were written from memory, and met no real provider.
@@ -25,4 +26,4 @@ No claim marks an ID token, so the other kinds are recognized: by the header `ty
 
 ## Cost
 
-A provider that names one client in `aud` and another in `azp` can no longer be used. An access token without any of those marks still passes.
+An access token without any of those marks still passes.

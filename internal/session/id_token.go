@@ -65,7 +65,7 @@ func (c *identityClaims) validate(role *clusterpb.Role, now time.Time) error {
 		return fmt.Errorf("iss is %q, expected %q", c.Issuer, role.OidcIssuer)
 	case !c.Audience.Contains(role.OidcAudience):
 		return fmt.Errorf("aud is %q, expected %q", []string(c.Audience), role.OidcAudience)
-	case c.AuthorizedParty != role.OidcAudience && (c.AuthorizedParty != "" || hasOtherAudience):
+	case hasOtherAudience && c.AuthorizedParty != role.OidcAudience: // With one audience, azp can be an app of that client, as at Google.
 		return fmt.Errorf("azp is %q with aud %q, expected a token that was issued to %q", c.AuthorizedParty, []string(c.Audience), role.OidcAudience)
 	case c.Expiry == nil:
 		return errors.New("it has no claim exp")
