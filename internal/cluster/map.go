@@ -23,6 +23,9 @@ type Map struct {
 	MasterKey *clusterpb.MasterKey
 	// KeyRing is nil until the cluster encrypts.
 	KeyRing *clusterpb.KeyRing
+	// Announced is nil, except on a gateway without control. It is a newer map from a node that may not supply rights, so it only
+	// shows which ones have changed.
+	Announced *Map
 
 	bucketsByName map[string]*clusterpb.Bucket
 }

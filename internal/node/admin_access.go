@@ -112,7 +112,10 @@ func (n *Node) findAccessKey(ctx context.Context, accessKeyID string) *clusterpb
 	} else {
 		_ = n.Control.ConfirmRights(ctx)
 	}
-	return n.Control.Map().AccessKeys[accessKeyID]
+	if m := n.Control.Map(); !m.IsKeyOutdated(accessKeyID) {
+		return m.AccessKeys[accessKeyID]
+	}
+	return nil
 }
 
 // findRefusalReason returns "" if key, which may be nil, and secret authenticate an administrator.

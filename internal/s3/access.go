@@ -33,7 +33,7 @@ func (r *request) admit() error {
 		return nil
 	}
 	err := r.parseAuthorization()
-	if errors.Is(err, sigv4.ErrAnonymous) && r.clusterMap.Settings().GetAllowAnonymousReads() {
+	if errors.Is(err, sigv4.ErrAnonymous) && r.clusterMap.AllowsAnonymousReads() {
 		return r.admitAnonymous()
 	}
 	if err != nil {
@@ -75,7 +75,7 @@ func (r *request) admitAnonymous() error {
 
 // authorizeAnonymous does not reveal whether the bucket exists.
 func (r *request) authorizeAnonymous() error {
-	if !r.clusterMap.Settings().GetAllowAnonymousReads() || r.operation.target != targetAddress || !isReadMethod(r.http.Method) || r.authorize() != nil {
+	if !r.clusterMap.AllowsAnonymousReads() || r.operation.target != targetAddress || !isReadMethod(r.http.Method) || r.authorize() != nil {
 		return errAccessDenied.withMessage("The request is not signed, and no bucket policy allows it.")
 	}
 	return nil

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/policy"
@@ -96,6 +98,9 @@ func (r *request) authenticate(token string, verifySignature func(secretKey stri
 
 // findSigner returns the active row of the request's access key, or of its session's issuer.
 func (r *request) findSigner(clusterMap *cluster.Map) (*clusterpb.AccessKey, error) {
+	if clusterMap.Announced != nil && slices.ContainsFunc([]string{r.authorization.AccessKeyID, r.claims.GetIssuerId(), r.claims.GetAssumerId()}, clusterMap.IsKeyOutdated) {
+		return nil, errOutdatedRights
+	}
 	if r.claims != nil {
 		return session.FindIssuer(clusterMap, r.claims)
 	}

@@ -127,6 +127,9 @@ func (r *request) evaluate(bucket *clusterpb.Bucket, partial policy.Request) (er
 	partial.InheritsACL = partial.Action == policy.PutObject && r.query.Has("uploadId") && r.getRequestedACL() == ""
 	partial.Bucket = policy.Bucket{Name: r.bucketName, Owner: r.principal.Owner}
 	if bucket != nil {
+		if r.clusterMap.IsBucketAccessOutdated(bucket) {
+			return errOutdatedRights
+		}
 		partial.Bucket = policy.Bucket{Name: bucket.Name, Owner: bucket.Owner, RestrictsPublicPolicy: bucket.Access.GetPublicAccessBlock().GetRestrictPublicBuckets()}
 		if partial.Bucket.Policy, err = r.getCompiledPolicy(bucket); err != nil {
 			return err

@@ -15,6 +15,8 @@ import (
 // optionalRefreshTimeout outlasts an election of control.
 const optionalRefreshTimeout = 3 * time.Second
 
+var errOutdatedRights = fmt.Errorf("%w: the rights of the request have changed, and only nodes without secrets have reported that", flow.ErrControlUnavailable)
+
 // switchMap sets r.clusterMap if every check that the request has passed also holds on clusterMap.
 func (r *request) switchMap(clusterMap *cluster.Map) error {
 	previous := r.clusterMap

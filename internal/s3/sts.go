@@ -226,6 +226,9 @@ func (c *stsCall) verifyWebIdentity() (subject string, err error) {
 // issueSession adds the credentials to the response, and the session's identity as userElement. issuer is from a refreshed
 // map, because an earlier revocation that it lacks would end the session.
 func (c *stsCall) issueSession(issuer *clusterpb.AccessKey, claims *sessionpb.Claims, duration time.Duration, userElement, idElement string) (err error) {
+	if c.clusterMap.IsKeyOutdated(issuer.Id) {
+		return errOutdatedRights
+	}
 	if err := session.ValidateSubject(claims.Subject); err != nil {
 		return errValidation.withMessage("The name of the session is not valid: %v.", err)
 	}

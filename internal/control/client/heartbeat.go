@@ -144,7 +144,7 @@ func (c *Client) sendHeartbeat() error {
 	c.isRepairIdle.Store(response.RepairIdle)
 	err = c.acceptResponse(response)
 	if err == nil && c.Map().Version >= response.Version {
-		c.recordRightsCheck(sentAt)
+		c.recordControlCheck(sentAt)
 	}
 	return err
 }

@@ -38,10 +38,11 @@ type peerGroup struct {
 	answeredNodeID uint32
 }
 
-// keyPoller checks the rights of a node that has no recent heartbeat. An answer completes a check in two ways:
-//   - The node has all rights of the peer, and takes over the time of the peer's check.
-//   - Nodes of other sites have answered for minContactDuration, and the node lacks no change that one of them has from
-//     control. Control may be down, so the node keeps serving. One site alone serves no object, and confirms nothing.
+// keyPoller checks the rights of a node that has no recent heartbeat. It takes the changes that a key source has, and
+// notes those of another node. An answer then completes a check in two ways:
+//   - The node takes over the time of the peer's check.
+//   - Nodes of other sites have answered for minContactDuration. Control may be down, so the node keeps serving. One site
+//     alone serves no object, and confirms nothing.
 type keyPoller struct {
 	client *Client
 
@@ -66,14 +67,13 @@ func (c *Client) runKeyPolls() {
 			continue
 		}
 		if c.Refusal() == nil {
-			poller.startPolls(age >= delay+interval)
+			poller.startPolls()
 		}
 		timing.Sleep(c.lifetime, interval)
 	}
 }
 
-// startPolls polls the key sources and, if includesAllNodes, the others too.
-func (p *keyPoller) startPolls(includesAllNodes bool) {
+func (p *keyPoller) startPolls() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c := p.client
@@ -81,7 +81,7 @@ func (p *keyPoller) startPolls(includesAllNodes bool) {
 		p.contactStartTime, p.contactTime = checkTime.Add(-minContactDuration), checkTime
 	}
 	for _, group := range p.groups {
-		if !group.hasSecrets && !includesAllNodes || group.pendingNodeID != 0 && c.transport.IsReachable(group.pendingNodeID) {
+		if group.pendingNodeID != 0 && c.transport.IsReachable(group.pendingNodeID) {
 			continue
 		}
 		if nodeID := group.choosePeer(c); nodeID != 0 {
@@ -118,23 +118,20 @@ func (g *peerGroup) listNodes(m *cluster.Map) (nodeIDs []uint32) {
 	return nodeIDs
 }
 
-// pollNode takes rights only from a node that holds every secret key. Any other would gain rights by changing a scope.
 func (p *keyPoller) pollNode(group *peerGroup, nodeID uint32) error {
 	c, startTime := p.client, time.Now()
-	update, age, err := c.fetchRights(nodeID)
-	if err == nil && group.hasSecrets {
-		err = c.acceptPeerRights(update)
+	poll := c.pollOtherNode
+	if group.hasSecrets {
+		poll = c.pollKeySource
 	}
+	age, err := poll(nodeID)
 	if err != nil {
 		return err
 	}
-	isChangeMissing := !group.hasSecrets && lacksRights(c.Map(), update)
-	if !isChangeMissing {
-		c.recordRightsCheck(startTime.Add(-age))
+	if group.site != c.config.Node.Site && p.recordContact(startTime) {
+		age = 0
 	}
-	if group.site != c.config.Node.Site && p.recordContact(startTime, isChangeMissing && age <= maxRightsAge) {
-		c.recordRightsCheck(startTime)
-	}
+	c.recordRightsCheck(startTime.Add(-age))
 	return nil
 }
 
@@ -152,11 +149,11 @@ func (p *keyPoller) finishPoll(group *peerGroup, nodeID uint32, err error) {
 	}
 }
 
-// recordContact reports whether other sites have answered for minContactDuration, and no answer had isChangeMissing.
-func (p *keyPoller) recordContact(startTime time.Time, isChangeMissing bool) bool {
+// recordContact reports whether other sites have answered for minContactDuration.
+func (p *keyPoller) recordContact(startTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isChangeMissing || computeAge(p.contactTime, startTime) > maxRightsAge {
+	if computeAge(p.contactTime, startTime) > maxRightsAge {
 		p.contactStartTime = startTime
 	}
 	if startTime.After(p.contactTime) {

@@ -145,7 +145,7 @@ func (c *Client) runMapRefreshes() {
 		}
 		startTime := time.Now()
 		if refresh.err = c.readCommittedMap(); refresh.err == nil {
-			c.recordRightsCheck(startTime)
+			c.recordControlCheck(startTime)
 		}
 		close(refresh.done)
 	}
@@ -284,6 +284,9 @@ func (c *Client) publishMapLocked(next *cluster.Map) {
 		next = applyPeerRights(next, c.peerRights)
 	} else {
 		c.peerRights = nil
+	}
+	if next.Announced != nil && next.Announced.Version <= cmp.Or(c.peerRights, next).Version {
+		next = copyWithAnnounced(next, nil)
 	}
 	if c.currentMap.Swap(next) != next {
 		close(c.mapChanged)

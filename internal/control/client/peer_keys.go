@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -22,17 +21,14 @@ func (c *Client) getRightsMap() *cluster.Map {
 
 // serveRights answers a request with RightsOnly.
 func (c *Client) serveRights(ctx context.Context, baseVersion uint64) (response *controlpb.MapResponse, err error) {
-	holdsSecrets := cluster.NeedsSecrets(c.config.Node.Roles)
-	response = &controlpb.MapResponse{}
-	if holdsSecrets || c.HeartbeatError() == nil { // The age precedes the map, which is then at least as new.
-		response.RightsAgeNs = new(int64(c.getRightsAge(time.Now())))
-	}
+	// The age precedes the map, which is then at least as new.
+	response = &controlpb.MapResponse{RightsAgeNs: new(int64(c.getRightsAge(time.Now())))}
 	m := c.getRightsMap()
 	if response.Version = m.Version; m.Version <= baseVersion {
 		return response, nil
 	}
 	update := m.BuildUpdate(baseVersion)
-	if !holdsSecrets || !control.MayReadSecrets(ctx) {
+	if !cluster.NeedsSecrets(c.config.Node.Roles) || !control.MayReadSecrets(ctx) {
 		cluster.RemoveSecrets(update)
 	}
 	rights := &clusterpb.MapUpdate{BaseVersion: baseVersion, Version: m.Version, Header: update.Header, LacksSecrets: update.LacksSecrets}
@@ -46,11 +42,11 @@ func (c *Client) serveRights(ctx context.Context, baseVersion uint64) (response 
 	return response, err
 }
 
-// fetchRights returns the changes of rights that nodeID has and this node lacks, and the age of its last check.
-func (c *Client) fetchRights(nodeID uint32) (update *clusterpb.MapUpdate, age time.Duration, err error) {
+// fetchRights returns the changes of rights that nodeID has since baseVersion, and the age of its last check.
+func (c *Client) fetchRights(nodeID uint32, baseVersion uint64) (update *clusterpb.MapUpdate, age time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
 	defer cancel()
-	request := &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: c.getRightsMap().Version, RightsOnly: true}
+	request := &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: baseVersion, RightsOnly: true}
 	response, err := control.GetCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)
 	if err != nil {
 		return nil, 0, err
@@ -62,31 +58,58 @@ func (c *Client) fetchRights(nodeID uint32) (update *clusterpb.MapUpdate, age ti
 	return update, age, update.UnmarshalVT(response.MapUpdate)
 }
 
-// acceptPeerRights applies an update from a key source to the rights in the cached map. That keeps its version, so the next
-// update from control repeats them.
-func (c *Client) acceptPeerRights(update *clusterpb.MapUpdate) error {
-	if err := c.checkSecrets(update); err != nil {
-		return err
+// pollKeySource applies the rights of nodeID to the cached map. That keeps its version, so the next update from control
+// repeats them. It returns the age of that node's last check.
+func (c *Client) pollKeySource(nodeID uint32) (age time.Duration, _ error) {
+	update, age, err := c.fetchRights(nodeID, c.getRightsMap().Version)
+	if err == nil {
+		err = c.checkSecrets(update)
+	}
+	if err != nil {
+		return 0, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := cmp.Or(c.peerRights, c.Map())
 	next, err := buildNextMap(current, update)
-	if err != nil || next == current {
-		return err
+	if err == nil && next != current {
+		c.peerRights = next
+		c.publishMapLocked(c.Map())
 	}
-	c.peerRights = next
-	c.publishMapLocked(c.Map())
-	return nil
+	return age, err
 }
 
-// lacksRights reports whether update, which may lack the secrets, changes a right of m.
-func lacksRights(m *cluster.Map, update *clusterpb.MapUpdate) bool {
-	return slices.ContainsFunc(update.AccessKeys, func(key *clusterpb.AccessKey) bool {
-		return m.IsKeyActive(key.Id) && key.ModifiedVersion > m.AccessKeys[key.Id].ModifiedVersion
-	}) || slices.ContainsFunc(update.Buckets, func(bucket *clusterpb.Bucket) bool {
-		return m.Buckets[bucket.Id] != nil && bucket.Access.GetVersion() > m.Buckets[bucket.Id].Access.GetVersion()
-	}) || update.Header != nil && m.Settings().GetAllowAnonymousReads() && !update.Header.Settings.GetAllowAnonymousReads()
+// pollOtherNode is pollKeySource for a node without secrets, which would gain rights by changing a scope. It sets only Map.Announced.
+func (c *Client) pollOtherNode(nodeID uint32) (age time.Duration, _ error) {
+	update, age, err := c.fetchRights(nodeID, cmp.Or(c.Map().Announced, c.getRightsMap()).Version)
+	if err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := cmp.Or(c.Map().Announced, c.peerRights, c.Map())
+	next, err := buildNextMap(current, update)
+	if err == nil && next != current {
+		next.Announced = nil
+		c.publishMapLocked(copyWithAnnounced(c.Map(), next))
+	}
+	return age, err
+}
+
+// recordControlCheck is recordRightsCheck for an answer of control, which also refutes what other nodes have announced.
+func (c *Client) recordControlCheck(startTime time.Time) {
+	c.mutex.Lock()
+	if m := c.Map(); m.Announced != nil {
+		c.publishMapLocked(copyWithAnnounced(m, nil))
+	}
+	c.mutex.Unlock()
+	c.recordRightsCheck(startTime)
+}
+
+func copyWithAnnounced(m, announced *cluster.Map) *cluster.Map {
+	next := *m
+	next.Announced = announced
+	return &next
 }
 
 // applyPeerRights returns m with the rights of peerMap, which is newer, or m itself if they are the same.

@@ -89,21 +89,41 @@ func TestReturningGatewayAcceptsNoRevokedKey(t *testing.T) {
 	}
 }
 
-func TestGatewayWithoutKeySourcesStopsWhenItMissesAChange(t *testing.T) {
+func TestGatewayRefusesRightsWhoseChangeOnlyStorageNodesHave(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f, client := newFixtureWithSeparateRoles(t)
-		f.Network.Partition(f.ListNodeIDs(gatewayNodes[2]), f.ListNodeIDs(slices.Concat(gatewayNodes[:2], controlNodes)...))
-		time.Sleep(10 * time.Second)
-		if actual := client.SendRequest(gatewayNodes[2], http.MethodGet, "key", ""); actual.Status != http.StatusOK {
-			t.Errorf("GET returned %+v while no right had changed", actual)
-		}
-		revokeKey(f, client)
-		time.Sleep(5 * time.Second)
-		if actual := client.SendRequest(gatewayNodes[2], http.MethodGet, "key", ""); actual.Status != http.StatusServiceUnavailable {
-			t.Errorf("GET with the revoked key returned %d, expected 503", actual.Status)
-		}
-	})
+	for name, cutOffNodes := range map[string][]int{"one gateway": gatewayNodes[2:], "two gateways": gatewayNodes[1:]} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, client := newFixtureWithSeparateRoles(t)
+				expectStatus := func(client *fixture.Fixture, expected int) {
+					t.Helper()
+					if actual := client.SendRequest(gatewayNodes[2], http.MethodGet, "key", ""); actual.Status != expected {
+						t.Errorf("GET returned %d, expected %d", actual.Status, expected)
+					}
+				}
+				f.Network.Partition(f.ListNodeIDs(cutOffNodes...), f.ListNodeIDs(slices.Concat(gatewayNodes[:3-len(cutOffNodes)], controlNodes)...))
+				time.Sleep(10 * time.Second)
+				expectStatus(client, http.StatusOK)
+				revokeKey(f, client)
+				time.Sleep(3 * time.Second)
+				expectStatus(client, http.StatusServiceUnavailable)
+				expectStatus(f, http.StatusOK)
+				if actual := f.SendRequest(gatewayNodes[0], http.MethodPut, "?policy", denyingPolicy); actual.Status != http.StatusNoContent {
+					t.Fatalf("PutBucketPolicy returned %+v", actual)
+				}
+				time.Sleep(3 * time.Second)
+				f.Crash(controlNodes...)
+				f.Crash(gatewayNodes[:3-len(cutOffNodes)]...)
+				time.Sleep(10 * time.Second)
+				expectStatus(f, http.StatusServiceUnavailable)
+				f.Network.Heal()
+				f.Start(controlNodes...)
+				time.Sleep(30 * time.Second)
+				expectStatus(f, http.StatusForbidden)
+			})
+		})
+	}
 }
 
 func TestReadsWaitForNoCheckOfRightsWhileControlIsDown(t *testing.T) {
