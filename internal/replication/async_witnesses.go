@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/nodewitness"
@@ -23,6 +24,8 @@ type asyncWitnesses struct {
 	counters counterSetBuilder
 	// birthTime is that of the store's files in this run, or 0.
 	birthTime int64
+	// hasJoinedGroup is set once a replica takes part in Raft. Until then the run has acknowledged nothing.
+	hasJoinedGroup atomic.Bool
 }
 
 func (a *asyncWitnesses) startRun() {
@@ -35,10 +38,12 @@ func (a *asyncWitnesses) startRun() {
 }
 
 // GetSyncCounters returns the counters for a response to a client, which passes them to its nodewitness.CounterTable.
-// They include those of a quorum for every entry that this store has committed. The result is nil before
-// release.AsyncWitnesses, and must not be modified.
+// They include those of a quorum for every entry that this store has committed, and must not be modified.
+//
+// The result is nil before release.AsyncWitnesses, and until the store has joined a group: the run of a copy that was
+// refused must not contradict the original.
 func (h *Host) GetSyncCounters() *pb.SyncCounterSet {
-	if !h.asyncWitnesses.IsEnabled() {
+	if !h.asyncWitnesses.hasJoinedGroup.Load() || !h.asyncWitnesses.IsEnabled() {
 		return nil
 	}
 	return h.asyncWitnesses.GetCounters()

@@ -118,6 +118,7 @@ func (r *replica) getLogger() *slog.Logger {
 
 // startNode makes the replica a running follower without a leader.
 func (r *replica) startNode() {
+	r.host.asyncWitnesses.hasJoinedGroup.Store(true)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      r.id,
 		Storage: raftStorage{r},

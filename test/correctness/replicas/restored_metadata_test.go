@@ -217,3 +217,22 @@ func TestPowerLossOfDedicatedNodesNeedsNoOperator(t *testing.T) {
 		}
 	})
 }
+
+// The copies acknowledge nothing, so no node may remember their runs.
+func TestOriginalDirectoriesServeAfterARefusedRestore(t *testing.T) {
+	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
+		copies := c.CopyNodeDisks(c.metadata...)
+		keys := c.PutObjects(firstGatewayIndex, "after", 1)
+		time.Sleep(publicationDelay) // Copies of control that lack no witnessed sync would serve.
+		c.Crash(c.metadata...)
+		originals := c.CopyNodeDisks(c.metadata...)
+		c.restoreDisks(copies)
+		c.Start(c.metadata...)
+		c.requireRefusal(firstGatewayIndex, keys[0])
+		c.Crash(c.metadata...)
+		c.restoreDisks(originals)
+		c.Start(c.metadata...)
+		time.Sleep(15 * time.Second)
+		c.RequireKeys(firstGatewayIndex, keys, nil)
+	})
+}
