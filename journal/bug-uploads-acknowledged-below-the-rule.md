@@ -28,7 +28,7 @@ That is the evidence of the guards and of repair. A record below the rule is [wr
 - A completion always reads the rows, and takes its locators from a linearizable read. The peek only starts the read of the rows early.
 - A PUT reads the row of every stripe that is over 100 ms old, whether its extent is open or not. Beyond ten reads a second, the commits of a gateway share a read for 100 ms.
 - If control does not answer within a second, the drives verify the stripes instead: those of a completion, and those of a PUT that are over 2 s old.
-- For an open extent with a loss, a completion asks the drives which of them have the stripe, because only the writer knows which slots it has skipped.
+- For an open extent with a loss, a completion asks the drives which of them have the stripe, because only the writer knows which slots it has skipped. It asks [once for each extent](bug-completion-copied-durable-parts.md).
 - Repair now seals an open extent with recorded damage at once. It had waited up to ten minutes for the writer.
 
 | Option | Result |

@@ -84,9 +84,9 @@ func (s *Store) ensurePartDurability(ctx context.Context, address Address, parts
 	if err != nil {
 		return err
 	}
-	weak := s.config.Writer.FindWeakStripes(ctx, candidates)
+	weak, err := s.config.Writer.FindWeakStripes(ctx, candidates)
 	if len(weak) == 0 {
-		return nil
+		return err
 	}
 	for _, part := range parts {
 		weakLocators := slices.DeleteFunc(slices.Clone(part.Locators), func(locator *clusterpb.Locator) bool {

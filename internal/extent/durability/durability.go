@@ -4,7 +4,6 @@ package durability
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,13 +12,12 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 )
 
 const (
 	readTimeout = time.Second
-	// verificationTimeout bounds all questions to the drives of one call of FindWeakStripes.
+	// verificationTimeout bounds the search for damage at the drives in one call of FindWeakStripes. No stripe is weak for lack of that time.
 	verificationTimeout     = 2 * time.Second
 	verificationConcurrency = 8
 )
@@ -74,55 +72,76 @@ func (s Stripe) IsBeyondSeal(row *clusterpb.Extent) bool {
 	return row.GetState() != clusterpb.Extent_OPEN && row.BlockCount < s.Blocks.End
 }
 
+// assessment is what is known of one stripe.
+type assessment struct {
+	Stripe
+	intact erasure.SlotSet
+	// mayBeSkipped means that the stripe has lost a slot, and that its writer may have skipped some of intact.
+	mayBeSkipped bool
+}
+
 // FindWeakStripes returns the candidates that are below the durability rule, with the slots that remain of each.
 // It asks the drives only where control has not answered, or cannot know which slots the writer has skipped.
-func FindWeakStripes(ctx context.Context, clusterMap *cluster.Map, drives *drive.Client, candidates []Candidate) map[Stripe]erasure.SlotSet {
-	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
+// The error wraps extent.ErrUnavailable if online drives are too slow to decide the latter.
+func FindWeakStripes(ctx context.Context, clusterMap *cluster.Map, drives *drive.Client, candidates []Candidate) (map[Stripe]erasure.SlotSet, error) {
+	v := verifier{clusterMap, drives}
+	assessments := make([]*assessment, len(candidates))
+	verificationContext, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
-	weak := map[Stripe]erasure.SlotSet{}
-	var mutex sync.Mutex
-	var evaluations errgroup.Group
-	evaluations.SetLimit(verificationConcurrency)
-	for _, candidate := range candidates {
-		evaluations.Go(func() error {
-			if intact := candidate.findIntactSlots(ctx, clusterMap, drives); !candidate.Geometry.IsDurable(intact) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				weak[candidate.Stripe] = intact
-			}
+	var tasks errgroup.Group
+	tasks.SetLimit(verificationConcurrency)
+	for index, candidate := range candidates {
+		tasks.Go(func() error {
+			assessments[index] = candidate.assess(verificationContext, v)
 			return nil
 		})
 	}
-	_ = evaluations.Wait() // None fails.
-	return weak
-}
+	_ = tasks.Wait() // None fails.
 
-func (c Candidate) findIntactSlots(ctx context.Context, clusterMap *cluster.Map, drives *drive.Client) erasure.SlotSet {
-	row, group := c.Evidence.Rows[c.ExtentID], clusterMap.Groups[cluster.ExtentGroupID(c.ExtentID)]
-	usable := c.findUsableSlots(clusterMap)
-	switch {
-	case c.IsBeyondSeal(row) || row.GetHasWrongParity():
-		return erasure.SlotSet{}
-	case row.GetBlockCount() >= c.Blocks.End:
-		return usable.Intersect(c.findSealedHolders(row))
-	}
-	usable = usable.Subtract(row.UntrustedSlots())
-	var valid, invalid erasure.SlotSet
-	if c.Evidence.Err != nil {
-		valid, invalid = c.verifyBlocks(ctx, clusterMap, drives, usable, c.Blocks)
-		if c.Holders == nil {
-			invalid = invalid.Union(group.RebuildingSlots().Subtract(valid))
+	uncertain := map[uint64][]*assessment{}
+	for _, stripe := range assessments {
+		if stripe.mayBeSkipped {
+			uncertain[stripe.ExtentID] = append(uncertain[stripe.ExtentID], stripe)
 		}
 	}
-	switch intact := usable.Subtract(invalid); {
-	case c.Holders != nil:
-		return intact.Intersect(*c.Holders).Union(valid)
-	case intact == c.Geometry.Slots(): // Without a loss, the stripe is as durable as at its acknowledgment.
-		return intact
-	case c.Evidence.Err == nil:
-		valid, _ = c.verifyBlocks(ctx, clusterMap, drives, usable, format.BlockRange{Start: c.Blocks.End - 1, End: c.Blocks.End})
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(verificationConcurrency)
+	for _, stripes := range uncertain {
+		probes.Go(func() error { return v.removeSkippedSlots(ctx, stripes) })
 	}
-	return valid
+	if err := probes.Wait(); err != nil {
+		return nil, err
+	}
+	weak := map[Stripe]erasure.SlotSet{}
+	for _, stripe := range assessments {
+		if !stripe.Geometry.IsDurable(stripe.intact) {
+			weak[stripe.Stripe] = stripe.intact
+		}
+	}
+	return weak, nil
+}
+
+func (c Candidate) assess(ctx context.Context, v verifier) *assessment {
+	row, usable := c.Evidence.Rows[c.ExtentID], c.findUsableSlots(v.clusterMap)
+	switch {
+	case c.IsBeyondSeal(row) || row.GetHasWrongParity():
+		return &assessment{Stripe: c.Stripe}
+	case row.GetBlockCount() >= c.Blocks.End:
+		return &assessment{Stripe: c.Stripe, intact: usable.Intersect(c.findSealedHolders(row))}
+	}
+	usable = usable.Subtract(row.UntrustedSlots())
+	var valid, invalid, rebuilding erasure.SlotSet
+	if c.Evidence.Err != nil {
+		valid, invalid = v.verifyBlocks(ctx, c.Stripe, usable, c.Blocks)
+		rebuilding = v.clusterMap.Groups[cluster.ExtentGroupID(c.ExtentID)].RebuildingSlots()
+	}
+	intact := usable.Subtract(invalid)
+	if c.Holders != nil {
+		return &assessment{Stripe: c.Stripe, intact: intact.Intersect(*c.Holders).Union(valid)}
+	}
+	// Without a loss, the stripe is as durable as at its acknowledgment.
+	hasLoss := intact.Subtract(rebuilding) != c.Geometry.Slots()
+	return &assessment{c.Stripe, intact, hasLoss && !c.Geometry.IsDurable(valid)}
 }
 
 // findUsableSlots returns the slots whose drives count toward durability, and have had them since before the read of the row.
@@ -146,33 +165,4 @@ func (s Stripe) findSealedHolders(row *clusterpb.Extent) erasure.SlotSet {
 		}
 	}
 	return holders
-}
-
-// verifyBlocks classifies those of slots whose drives answer.
-func (s Stripe) verifyBlocks(
-	ctx context.Context, clusterMap *cluster.Map, drives *drive.Client, slots erasure.SlotSet, blocks format.BlockRange,
-) (valid, invalid erasure.SlotSet) {
-	var mutex sync.Mutex
-	extent.RunForSlots(slots, func(slot int) {
-		shard := drive.LocateShard(clusterMap, s.ExtentID, slot)
-		if !clusterMap.IsDriveOnline(shard.DriveID) || ctx.Err() != nil {
-			return
-		}
-		isValid := true
-		for start := blocks.Start; isValid && start < blocks.End; start += drive.MaxRequestBlocks {
-			states, err := drives.Verify(ctx, drive.ClassClient, shard, start, min(blocks.End-start, drive.MaxRequestBlocks))
-			if err != nil {
-				return
-			}
-			isValid = states.AllValid()
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if isValid {
-			valid = valid.With(slot)
-		} else {
-			invalid = invalid.With(slot)
-		}
-	})
-	return valid, invalid
 }

@@ -137,10 +137,11 @@ func (w *Writer) checkCandidates(ctx context.Context, candidates []durability.Ca
 			return fmt.Errorf("wait for the row of extent %#x: %w", candidates[index].ExtentID, ctx.Err())
 		}
 	}
-	if weak := w.FindWeakStripes(ctx, candidates); len(weak) > 0 {
+	weak, err := w.FindWeakStripes(ctx, candidates)
+	if len(weak) > 0 {
 		return weak
 	}
-	return nil
+	return err
 }
 
 // ReadEvidence reads the rows of extentIDs, which any writer may have written.
@@ -159,10 +160,10 @@ func (w *Writer) ReadEvidence(ctx context.Context, extentIDs []uint64) *durabili
 
 // FindWeakStripes evaluates the durability rule for candidates. The Writer's own extents with a weak stripe get no further
 // one, so the copies of their records go elsewhere.
-func (w *Writer) FindWeakStripes(ctx context.Context, candidates []durability.Candidate) WeakStripes {
-	weak := durability.FindWeakStripes(ctx, w.config.Source.Map(), w.config.Drives, candidates)
+func (w *Writer) FindWeakStripes(ctx context.Context, candidates []durability.Candidate) (WeakStripes, error) {
+	weak, err := durability.FindWeakStripes(ctx, w.config.Source.Map(), w.config.Drives, candidates)
 	if len(weak) == 0 {
-		return nil
+		return nil, err
 	}
 	isWeak := map[uint64]bool{}
 	for stripe := range weak {
@@ -175,5 +176,5 @@ func (w *Writer) FindWeakStripes(ctx context.Context, candidates []durability.Ca
 			open.retireLocked()
 		}
 	}
-	return weak
+	return weak, nil
 }
