@@ -70,14 +70,14 @@ function createNodeDetails(node) {
   const facts = [node.site, node.rack, node.address, node.roles.join(", "), node.control_voter && "control voter", node.cell && `index cell ${node.cell}`, node.store_failure];
   const rows = node.drives.map((drive) => [
     createPathText(drive.failure ? `${drive.path}: ${drive.failure}` : drive.path),
-    createElement("code", "", drive.id),
     createBadge(classifyDrive(drive, node)),
+    createElement("code", "", drive.id),
     formatInteger(drive.slot_count),
     ...[drive.shard_bytes, drive.available_bytes, drive.capacity_bytes].map((byteCount) => (node.unknown ? "–" : formatBytes(byteCount))),
   ]);
   return [
     createElement("div", "title", createElement("h3", "", `${node.name} `, createBadge(classifyNode(node))), createElement("span", "muted", facts.filter(Boolean).join(" · "))),
-    createTable(["Drive", "ID", "State", "Slots", "Shards", "Available", "Capacity"], rows),
+    createTable(["Drive", "State", "ID", "Slots", "Shards", "Available", "Capacity"], rows),
   ];
 }
 

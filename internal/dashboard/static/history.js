@@ -4,7 +4,7 @@ import { isSignedIn } from "./session.js";
 
 const MIN_WINDOW_MS = 60_000;
 const MAX_WINDOW_MS = 15 * 60_000;
-/** Two histories stay within the 5 MiB of session storage. */
+/** Two large histories stay within the 5 MiB of session storage. */
 const MAX_SAVED_LENGTH = 1_200_000;
 /** Samples that are further apart than this are not joined. */
 export const MAX_GAP_MS = 30_000;

@@ -49,17 +49,18 @@ function renderConnection() {
 }
 
 async function pollEndpoint(path, render, { intervalMs = 2000, timeoutMs } = {}) {
+  if (!isSignedIn()) return;
   let delayMs = intervalMs;
   try {
     const text = await fetchText(path, { timeoutMs });
     delayMs = Math.max(delayMs, text.length / MAX_BYTES_PER_MS);
     responses[path] = JSON.parse(text);
-    render(responses[path]);
+    if (isSignedIn()) render(responses[path]);
     errors.delete(path);
   } catch (error) {
     errors.set(path, error.message);
   }
-  renderConnection();
+  if (isSignedIn()) renderConnection();
   setTimeout(pollEndpoint, delayMs, path, render, { intervalMs, timeoutMs });
 }
 

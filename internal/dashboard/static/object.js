@@ -2,7 +2,7 @@
 
 import { createElement, createPathText, createTable, findElement, renderIfChanged } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime, formatTime } from "./format.js";
-import { fetchText } from "./session.js";
+import { fetchText, isSignedIn } from "./session.js";
 
 const REFRESH_INTERVAL_MS = 5000;
 const SHARD_COLORS = { present: "ok", missing: "warning", offline: "critical" };
@@ -10,13 +10,13 @@ const SHARD_COLORS = { present: "ok", missing: "warning", offline: "critical" };
 function createExtent(extent, index) {
   const rows = extent.shards.map((shard) => [
     createPathText(shard.path),
+    createElement("span", `badge ${SHARD_COLORS[shard.state]}`, shard.state),
     String(shard.slot),
     shard.site,
     shard.node,
-    createElement("span", `badge ${SHARD_COLORS[shard.state]}`, shard.state),
   ]);
   const summary = `Extent ${extent.id} · ${extent.state} · ${extent.code} · ${formatBytes(extent.bytes)} · margin ${extent.margin}`;
-  const details = createElement("details", "", createElement("summary", "", summary), createTable(["Shard file", "Slot", "Site", "Node", "State"], rows));
+  const details = createElement("details", "", createElement("summary", "", summary), createTable(["Shard file", "State", "Slot", "Site", "Node"], rows));
   details.open = index === 0;
   return details;
 }
@@ -30,12 +30,12 @@ function describeFailure({ status, message }, { bucket, key }) {
 }
 
 async function locateObject(query) {
-  if (query !== currentQuery) return;
+  if (query !== currentQuery || !isSignedIn()) return;
   const { object, error } = await fetchText("object", { method: "POST", body: JSON.stringify(query) }).then(
     (text) => ({ object: JSON.parse(text) }),
     (error) => ({ error }),
   );
-  if (query !== currentQuery) return;
+  if (query !== currentQuery || !isSignedIn()) return;
   findElement("object-time").textContent = `Looked up at ${formatTime(Date.now())}`;
   renderIfChanged(findElement("object-result"), object ? [object.modified, object.range.leader, object.extents] : describeFailure(error, query), () => {
     if (error) return [createElement("p", "failure", createPathText(describeFailure(error, query)))];

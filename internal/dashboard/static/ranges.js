@@ -1,10 +1,13 @@
 // The hot prefixes and the latest splits of the index ranges.
 
 import { createElement, createPathText, createTable, findElement, renderIfChanged } from "./dom.js";
-import { formatBoundary, formatDateTime, formatInteger } from "./format.js";
+import { formatBoundary, formatDateTime, formatInteger, formatRate } from "./format.js";
 
 const MAX_PREFIX_COUNT = 8;
 const MAX_SPLIT_COUNT = 50;
+/** A prefix with fewer requests per second is idle. */
+const MIN_PREFIX_LOAD = 0.1;
+const SYSTEM_BUCKET = ".system";
 
 const sumField = (parts, field) => parts.reduce((sum, part) => sum + part[field], 0);
 
@@ -23,7 +26,8 @@ function findSharedPrefix(parts) {
 
 /** Each range knows only its own part of a prefix, so the parts of one directory are added. */
 function listPrefixRows(ranges) {
-  const parts = ranges.flatMap((range) => range.hot_prefixes ?? []).map(({ prefix, writes_per_second: writes, reads_per_second: reads }) => {
+  const clientPrefixes = ranges.flatMap((range) => range.hot_prefixes ?? []).filter(({ prefix }) => prefix.bucket !== SYSTEM_BUCKET);
+  const parts = clientPrefixes.map(({ prefix, writes_per_second: writes, reads_per_second: reads }) => {
     const label = formatBoundary(prefix);
     return { label, segments: label.split("/"), writes, reads, load: writes + reads };
   });
@@ -36,9 +40,10 @@ function listPrefixRows(ranges) {
     }
   }
   return groups
+    .filter((group) => sumField(group, "load") >= MIN_PREFIX_LOAD)
     .sort((a, b) => sumField(b, "load") - sumField(a, "load"))
     .slice(0, MAX_PREFIX_COUNT)
-    .map((group) => [findSharedPrefix(group), formatInteger(sumField(group, "writes")), formatInteger(sumField(group, "reads"))]);
+    .map((group) => [findSharedPrefix(group), formatRate(sumField(group, "writes")), formatRate(sumField(group, "reads"))]);
 }
 
 /** Every descendant of a range reports its split. The first of them has the parent's first key. */
@@ -59,6 +64,6 @@ function renderKeyTable(id, header, rows, emptyText) {
 export function renderRangeLists(ranges) {
   const isKnown = ranges.length > 0 && ranges.every((range) => range.state === "serving");
   const unknownText = "Unknown while a range has no leader.";
-  renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), isKnown ? "No requests." : unknownText);
+  renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), isKnown ? "No prefix is busy." : unknownText);
   renderKeyTable("splits", ["Parent range from", "Time", "Reason", "Into"], listSplitRows(ranges), isKnown ? "No range has split." : unknownText);
 }

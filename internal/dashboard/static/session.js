@@ -1,6 +1,6 @@
 // Sign-in, sign-out and authenticated requests. The tab keeps a session token, and never the secret key.
 
-import { findElement } from "./dom.js";
+import { createElement, findElement } from "./dom.js";
 
 const REQUEST_TIMEOUT_MS = 20_000;
 const SIGN_OUT_TIMEOUT_MS = 2000;
@@ -11,10 +11,16 @@ const sendRequest = (path, authorization, { timeoutMs = REQUEST_TIMEOUT_MS, ...o
 
 export const isSignedIn = () => "token" in sessionStorage;
 
-/** Discards the token and the history. The reload removes the cluster's data from the page. */
+/** Discards the token, the history and the page's data. A reload keeps the old page for as long as the node does not answer. */
+function discardSession() {
+  sessionStorage.clear();
+  document.title = "tristore";
+  document.body.replaceChildren(createElement("p", "signed-out", "Signed out."));
+}
+
 function endSession(message) {
   if (!isSignedIn()) return;
-  sessionStorage.clear();
+  discardSession();
   sessionStorage.message = message;
   location.reload();
 }
@@ -46,7 +52,7 @@ async function signIn(event) {
 
 async function signOut() {
   const authorization = `Bearer ${sessionStorage.token}`;
-  sessionStorage.clear();
+  discardSession();
   try {
     await sendRequest("session", authorization, { method: "DELETE", timeoutMs: SIGN_OUT_TIMEOUT_MS });
   } catch {

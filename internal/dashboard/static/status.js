@@ -1,7 +1,9 @@
 // The header, the summary tiles, and the cards that describe stored data.
 
-import { createBar, createElement, createPathText, findElement, renderIfChanged, setStyle } from "./dom.js";
-import { formatBytes, formatCount, formatInteger, formatRate, formatSeconds, formatShort, formatTime } from "./format.js";
+import { createBar, createElement, findElement, setStyle } from "./dom.js";
+import { renderFindings } from "./findings.js";
+import { formatBytes, formatCount, formatDateTime, formatInteger, formatRate, formatSeconds, formatShort, formatTime } from "./format.js";
+import { SampleHistory } from "./history.js";
 import { formatLatency, sumOperations } from "./traffic.js";
 
 const VOTER_COUNT = 9;
@@ -63,16 +65,6 @@ export function renderSummary(status, traffic) {
   );
 }
 
-function createFinding(finding) {
-  const omittedCount = finding.affected_count - finding.affected.length;
-  const affected = finding.affected.join(", ") + (omittedCount > 0 ? `, and ${formatInteger(omittedCount)} more` : "");
-  const summary = finding.summary[0].toUpperCase() + finding.summary.slice(1);
-  return [
-    createElement("span", `badge ${finding.severity}`, finding.id),
-    createElement("div", "", createElement("p", "", `${summary}: `, createPathText(affected)), createMuted(`Remedy: ${finding.remedy}`)),
-  ];
-}
-
 function createHistogram({ redundancy }) {
   const counts = new Map(redundancy.histogram.map((bar) => [bar.margin, bar]));
   const lowest = Math.min(0, ...counts.keys());
@@ -102,10 +94,39 @@ function createBacklogRow(name, progress) {
   return createProgressRow(name, `${formatBytes(backlog)} left`, createBar([["warning", peak - backlog]], peak), detail);
 }
 
+const repackBacklogs = new SampleHistory("repack-backlogs");
+
+/** Compares the backlog with the oldest one that this tab has kept. */
+function describeRepackTrend(byteCount) {
+  const [oldest] = repackBacklogs.samples;
+  const elapsedSeconds = Math.round((repackBacklogs.end - oldest.time) / 1000);
+  const change = byteCount - oldest.value;
+  return change !== 0 && `${change > 0 ? "up" : "down"} ${formatBytes(Math.abs(change))} in ${formatSeconds(elapsedSeconds)}`;
+}
+
 function createRepackingRow({ capacity, redundancy }) {
   const { repack_backlog_bytes: byteCount, repack_backlog_extents: extentCount } = capacity;
+  repackBacklogs.add(byteCount);
+  if (extentCount === 0) return createProgressRow("Repacking", "no backlog", "", "");
   const reencoding = redundancy.two_site_extents ? `, of which ${formatInteger(redundancy.two_site_extents)} lack a site and await re-encoding` : "";
-  return createProgressRow("Repacking", extentCount ? `${formatBytes(byteCount)} left` : "no backlog", "", extentCount ? formatCount(extentCount, "extent") + reencoding : "");
+  const details = [
+    formatCount(extentCount, "extent") + reencoding,
+    capacity.repack_overdue ? "behind: rewrites have missed their deadline" : "none is overdue",
+    describeRepackTrend(byteCount),
+  ];
+  return createProgressRow("Repacking", `${formatBytes(byteCount)} left`, "", details.filter(Boolean).join(" · "));
+}
+
+function createErasureRow({ erasure }) {
+  if (!erasure) return "";
+  const { remaining_count: remainingCount, removed_count: removedCount } = erasure;
+  const pendingState = erasure.requested ? "in progress" : "being checked";
+  const details = [
+    `objects deleted before ${formatDateTime(new Date(erasure.deleted_before))}`,
+    remainingCount > 0 && `${formatCount(remainingCount, "location")} left`,
+    removedCount > 0 && `${formatCount(removedCount, "former drive")} to wipe`,
+  ];
+  return createProgressRow("Erasure", erasure.overdue ? "overdue" : remainingCount > 0 ? pendingState : "complete", "", details.filter(Boolean).join(" · "));
 }
 
 function createProgress(status) {
@@ -117,6 +138,7 @@ function createProgress(status) {
     createBacklogRow("Moves", moves),
     createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail),
     createRepackingRow(status),
+    createErasureRow(status),
     createProgressRow("Recovery point", `${formatInteger(recovery.point_age_seconds)} s old`, "", ""),
   ];
 }
@@ -130,8 +152,7 @@ export function renderStatus(status) {
   const sumSites = (field) => status.sites.reduce((sum, site) => sum + site[field], 0);
   findElement("topology").textContent = [formatCount(sumSites("node_count"), "node"), formatCount(sumSites("drive_count"), "drive"), ...status.redundancy.codes].join(" · ");
   findElement("updated").textContent = `Updated ${formatTime(Date.now())}`;
-  findElement("findings-card").hidden = status.findings.length === 0;
-  renderIfChanged(findElement("findings"), status.findings, () => status.findings.flatMap(createFinding));
+  renderFindings(status.findings);
   for (const [id, createChildren] of Object.entries({ histogram: createHistogram, progress: createProgress })) {
     findElement(id).replaceChildren(...(status.control.reachable ? createChildren(status) : [createMuted(UNKNOWN_TEXT)]));
   }
