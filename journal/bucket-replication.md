@@ -67,8 +67,6 @@ tristore at 1,200 PUT/s, of 50 s and of 40 s with faults, gave no result within 
 
 A restoration takes a HEAD, a read of the tags, a GET and a PUT in sequence for each version, so `--concurrency` and the latency should bound its rate. It was not tuned.
 
-## Open
+## Later changes
 
-- A batch ends with its slowest key, so one large object or one very hot key delays the other keys of its partition.
-- A new verification starts with an empty failure list, so the keys that the former one had listed are unlisted until it reaches them.
-- A request that timed out can still take effect after a later one. A late delete marker hides a live object at the target until a recheck or a verification, and [a late write leaves outdated tags](bug-late-request-reverts-replicated-tags.md).
+[Explicit identities and proofs](backup-invariants.md) replaced the batches, the order of unversioned copies, and the handling of MinIO's keys.

@@ -71,10 +71,20 @@ func TestSlowKeyDelaysNoDeletionOfAnother(t *testing.T) {
 
 func TestRemovedReplicationCopiesNoLaterUpload(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
-		f.startVersionedReplication(0, false, withoutMarkers)
-		require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: new(source)}))(f)
-		f.putKeys(strings.Split("abcdefghijklmnop", ""), "1")
-		time.Sleep(3 * time.Second)
+		f.addDestination(0, false)
+		for round := range 4 { // The gateways' heartbeats bring the map at another time in each.
+			configuration := buildReplication(withoutMarkers)
+			configuration.Rules[0].Filter.Prefix = new(fmt.Sprint(round))
+			require(0, f.putReplication(source, configuration))(f)
+			time.Sleep(5*time.Second + time.Duration(round)*250*time.Millisecond)
+			require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: new(source)}))(f)
+			var keys []string
+			for number := range 16 {
+				keys = append(keys, fmt.Sprint(round, "-", number))
+			}
+			f.putKeys(keys, "1")
+			time.Sleep(2 * time.Second)
+		}
 		f.expectContents(target, map[string][]string{})
 	})
 }

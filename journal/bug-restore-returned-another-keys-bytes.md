@@ -1,0 +1,36 @@
+# A restore returned the bytes of another key
+
+## Found
+
+By a model that tested against other services. MinIO stores `/photo.jpg` as `photo.jpg`. Its copy became the current version of that key, and the restore exited with 0. It was already known that MinIO refuses keys with `//` or `..`, and does not list `a/b` while `a` exists.
+
+## Cause
+
+An origin named no key, and every key was sent under its own name, whatever the target made of it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| List such keys as failed | They would never be backed up. |
+| Encode every key | The target could no longer be read with other tools, and every existing backup would be copied again. |
+| Put the key into the origin | A key can take half of the 2 KiB of metadata, and a hidden key would still be missed. |
+| An alias from a hash, with the key in a second object | It has no limit of length, but a restore would read all aliases first and keep them in memory. |
+| **An alias that encodes the key** | Built. |
+
+## Fix
+
+An origin has a digest of its key. A key that the target cannot keep apart gets an alias in base32hex, which sorts as the key does, so one merge of two listings still serves a scan and a restore.
+
+- A key with an empty or a dot segment is first probed with CreateMultipartUpload, whose response has the name as the target understood it.
+- At MinIO, a key gets an alias if an object of the source or the target would hide it, or be hidden by it. A probe of version 2025-01-20 showed that even the prefix `a/` lists nothing while `a` exists.
+- A verification lists each key that it has copied first, and so finds any other normalization. Until then, a restore skips the misplaced copy and exits with 1.
+- A misplaced copy of release 0.5.0 has no digest. A restore recognizes it once a verification has written the alias of the key with the slash. Before that, nothing in the backup tells the two keys apart.
+
+## Test
+
+`TestKeysThatTargetTakesForPathsAreRestored`, `TestCopyUnderAnotherKeyFailsRestorationUntilVerification` and `TestBackupOfFormerReleaseIsRestoredAndVerified` failed before the fix.
+
+## Cost
+
+20 more bytes of metadata with the digest of the headers, and a second listing for each comparison of a key. At MinIO, a new key takes one more listing, and the first key of a directory up to two more for each level; [the measurements](backup-invariants.md#measurements) have the rate. A key of more than 620 bytes has no alias, and is listed as failed if it needs one. Release 0.5.0 would restore an alias under its encoded name.
