@@ -45,6 +45,7 @@ type model struct {
 	// writes has the numbers of each key's writes. An undelete repeats one.
 	writes      map[string][]int
 	writeCount  int
+	hasCrashed  bool
 	isUndeleted map[string]bool
 	// isNull has the writes that have created a null version. An overwrite leaves their copies.
 	isNull map[int]bool
@@ -106,6 +107,7 @@ func (m *model) run() {
 		case choice < 96:
 			gatewayIndex := gatewayIndexes[m.random.IntN(len(gatewayIndexes)-1)]
 			m.Kill(gatewayIndex)
+			m.hasCrashed = true
 			m.Start(gatewayIndex)
 			m.WaitUntilReady()
 		case choice < 97:
@@ -210,10 +212,12 @@ func (m *model) applyUndelete(prefix string) {
 	}
 }
 
-// waitUntilIdle returns once the jobs have had the time for their deletions and for a first recheck, and report no error.
+// waitUntilIdle returns once the jobs have had the time for their deletions and, after a crash, for a first recheck, and report no error.
 func (m *model) waitUntilIdle() {
 	m.waitForRecoveryPoint()
-	time.Sleep(recheckTimeout)
+	if time.Sleep(20 * time.Second); m.hasCrashed {
+		time.Sleep(recheckTimeout - 20*time.Second)
+	}
 	m.WaitUntil(func() error {
 		for _, job := range m.getStatus().Jobs {
 			if job.Error != "" || len(job.Failures) > 0 {
