@@ -20,3 +20,6 @@ The first version also waited for versioning and Object Lock. `TestRecoveredCont
 
 ## Cost
 These requests take one more write of the log. While the log is stalled they get status 500, although the change is in effect.
+
+A model that tested this fix made every drive refuse all writes, and found that the answer named no cause. It now says that the change is in effect.
+The wait stays, also for a new expiration rule: any PUT of rules can replace earlier ones that only the log still has. A cluster that is merely full writes its log into the reserve.

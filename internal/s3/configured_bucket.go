@@ -41,6 +41,9 @@ func (r *request) findConfiguredBucket(info *object.Info) *clusterpb.Bucket {
 	return nil
 }
 
+var errChangeNotArchived = errInternal.withMessage("The change is in effect, but a metadata recovery would undo it, because the change log is stalled. " +
+	"Send the request again until it succeeds.")
+
 // finishConfiguration follows a change of the bucket's rules or access settings whose result is changeErr, and logs it. It succeeds
 // once a metadata recovery would keep the change, because the former configuration can grant rights, delete objects or send them out.
 func (r *request) finishConfiguration(description slog.Attr, changeErr error) error {
@@ -56,7 +59,7 @@ func (r *request) confirmChange() error {
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
 	defer cancel()
 	if err := r.confirmArchive(ctx); err != nil {
-		return fmt.Errorf("the change is in effect, but not in the recovery extents yet: %s", err.Error())
+		return fmt.Errorf("%w: %s", errChangeNotArchived, err.Error())
 	}
 	// A deletion of the bucket may have passed checkRestrictedBucketDeletion before the change.
 	err := r.store.CancelBucketDeletion(r.ctx, r.bucket.Id)

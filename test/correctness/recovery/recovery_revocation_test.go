@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,8 +41,8 @@ func TestRepeatedWithdrawalFailsWhileARecoveryWouldUndoIt(t *testing.T) {
 				t.Errorf("attempt %d at withdrawing anonymous reads has succeeded", attempt)
 			}
 			for _, subresource := range []string{"?lifecycle", "?replication"} {
-				if response := f.SendRequest(0, http.MethodDelete, subresource, ""); response.Status != http.StatusInternalServerError {
-					t.Errorf("attempt %d at DELETE %s returned %d, expected 500", attempt, subresource, response.Status)
+				if response := f.SendRequest(0, http.MethodDelete, subresource, ""); response.Status != http.StatusInternalServerError || !strings.Contains(response.Body, "is in effect") {
+					t.Errorf("attempt %d at DELETE %s returned %d %s, expected 500 for a change that is in effect", attempt, subresource, response.Status, response.Body)
 				}
 			}
 			if response := f.SendRequest(0, http.MethodPut, "?notification", "<NotificationConfiguration/>"); response.Status != http.StatusInternalServerError {
