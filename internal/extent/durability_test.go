@@ -1,6 +1,7 @@
 package extent_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -51,6 +52,34 @@ func TestNoStripeIsWeakBecauseADriveIsSlow(t *testing.T) {
 		f.setDriveSpeed(drivefs.Speed{SeekTime: 6 * time.Second})
 		_, err = findWeakCount()
 		extenttest.RequireError(t, err, extent.ErrUnavailable)
+	})
+}
+
+func TestEveryStripeIsVerifiedWithoutControl(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		evidence := &durability.Evidence{Map: f.Source.Map(), Err: context.DeadlineExceeded}
+		var candidates []durability.Candidate
+		for range 80 {
+			candidates = append(candidates, durability.Candidate{Stripe: durability.LocateStripe(f.writeRecords(writer, 1000)[0].Locator), Evidence: evidence})
+		}
+		time.Sleep(time.Second)
+		for slot := range 2 {
+			f.flipBit(candidates[79].ExtentID, slot, candidates[79].Blocks.Start)
+		}
+		delays := map[uint32]time.Duration{}
+		for _, node := range f.Nodes {
+			delays[node.ID] = 400 * time.Millisecond
+		}
+		f.setLatency(delays)
+		weak, err := durability.FindWeakStripes(t.Context(), f.Source.Map(), f.Client, candidates)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "weak stripes", len(weak), 1)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = durability.FindWeakStripes(ctx, f.Source.Map(), f.Client, candidates)
+		extenttest.RequireError(t, err, context.DeadlineExceeded)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
@@ -14,10 +15,14 @@ import (
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // relocationBatchSize bounds the records that are copied before the index refers to them, so a repeated completion loses little work.
 const relocationBatchSize = 32
+
+// controlRetryInterval separates the reads of control during a verification at the drives.
+const controlRetryInterval = 5 * time.Second
 
 // evidencePrefetch is a read of the rows of an upload's extents that overlaps the read of its parts.
 type evidencePrefetch struct {
@@ -84,7 +89,7 @@ func (s *Store) ensurePartDurability(ctx context.Context, address Address, parts
 	if err != nil {
 		return err
 	}
-	weak, err := s.config.Writer.FindWeakStripes(ctx, candidates)
+	weak, err := s.findWeakStripes(ctx, candidates, evidence.Err != nil)
 	if len(weak) == 0 {
 		return err
 	}
@@ -100,6 +105,27 @@ func (s *Store) ensurePartDurability(ctx context.Context, address Address, parts
 		}
 	}
 	return fmt.Errorf("%w: %d stripes were below the durability rule, and their records were written again", index.ErrPartChanged, len(weak))
+}
+
+// findWeakStripes ends with index.ErrPartChanged if control was silent and answers again, because the drives can take minutes to
+// verify a large upload.
+func (s *Store) findWeakStripes(ctx context.Context, candidates []durability.Candidate, isControlSilent bool) (writer.WeakStripes, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if isControlSilent && len(candidates) > 0 {
+		go func() {
+			for timing.Sleep(ctx, controlRetryInterval) {
+				if s.config.Writer.ReadEvidence(ctx, []uint64{candidates[0].ExtentID}).Err == nil {
+					cancel(fmt.Errorf("%w: control answers again", index.ErrPartChanged))
+				}
+			}
+		}()
+	}
+	weak, err := s.config.Writer.FindWeakStripes(ctx, candidates)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return weak, err
 }
 
 // listCandidates returns the distinct stripes of parts.

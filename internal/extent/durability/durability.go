@@ -4,6 +4,7 @@ package durability
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +17,8 @@ import (
 )
 
 const (
-	readTimeout = time.Second
-	// verificationTimeout bounds the search for damage at the drives in one call of FindWeakStripes. No stripe is weak for lack of that time.
-	verificationTimeout     = 2 * time.Second
-	verificationConcurrency = 8
+	readTimeout             = time.Second
+	verificationConcurrency = 16
 )
 
 // Stripe identifies an acknowledged stripe.
@@ -84,19 +83,19 @@ type assessment struct {
 // It asks the drives only where control has not answered, or cannot know which slots the writer has skipped.
 // The error wraps extent.ErrUnavailable if online drives are too slow to decide the latter.
 func FindWeakStripes(ctx context.Context, clusterMap *cluster.Map, drives *drive.Client, candidates []Candidate) (map[Stripe]erasure.SlotSet, error) {
-	v := verifier{clusterMap, drives}
+	v := &verifier{clusterMap: clusterMap, drives: drives}
 	assessments := make([]*assessment, len(candidates))
-	verificationContext, cancel := context.WithTimeout(ctx, verificationTimeout)
-	defer cancel()
 	var tasks errgroup.Group
 	tasks.SetLimit(verificationConcurrency)
 	for index, candidate := range candidates {
 		tasks.Go(func() error {
-			assessments[index] = candidate.assess(verificationContext, v)
+			assessments[index] = candidate.assess(ctx, v)
 			return nil
 		})
 	}
-	_ = tasks.Wait() // None fails.
+	if _ = tasks.Wait(); ctx.Err() != nil {
+		return nil, fmt.Errorf("evaluate the durability rule for %d stripes: %w", len(candidates), ctx.Err())
+	}
 
 	uncertain := map[uint64][]*assessment{}
 	for _, stripe := range assessments {
@@ -121,7 +120,7 @@ func FindWeakStripes(ctx context.Context, clusterMap *cluster.Map, drives *drive
 	return weak, nil
 }
 
-func (c Candidate) assess(ctx context.Context, v verifier) *assessment {
+func (c Candidate) assess(ctx context.Context, v *verifier) *assessment {
 	row, usable := c.Evidence.Rows[c.ExtentID], c.findUsableSlots(v.clusterMap)
 	switch {
 	case c.IsBeyondSeal(row) || row.GetHasWrongParity():
@@ -132,7 +131,7 @@ func (c Candidate) assess(ctx context.Context, v verifier) *assessment {
 	usable = usable.Subtract(row.UntrustedSlots())
 	var valid, invalid, rebuilding erasure.SlotSet
 	if c.Evidence.Err != nil {
-		valid, invalid = v.verifyBlocks(ctx, c.Stripe, usable, c.Blocks)
+		valid, invalid = v.verifyStripe(ctx, c.Stripe, usable)
 		rebuilding = v.clusterMap.Groups[cluster.ExtentGroupID(c.ExtentID)].RebuildingSlots()
 	}
 	intact := usable.Subtract(invalid)

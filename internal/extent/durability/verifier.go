@@ -15,19 +15,42 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 )
 
-// probeTimeout bounds the question which drives have one stripe.
-const probeTimeout = 5 * time.Second
+const (
+	// probeTimeout bounds the question which drives have one stripe.
+	probeTimeout = 5 * time.Second
+	// verificationTimeout bounds the search for damage in one stripe.
+	verificationTimeout = 2 * time.Second
+)
 
 // verifier asks the online drives of clusterMap.
 type verifier struct {
 	clusterMap *cluster.Map
 	drives     *drive.Client
+	// silentDriveIDs has the drives that have exceeded verificationTimeout, so that only one stripe waits for each.
+	silentDriveIDs sync.Map
+}
+
+// verifyStripe is verifyBlocks for all blocks of stripe.
+func (v *verifier) verifyStripe(ctx context.Context, stripe Stripe, slots erasure.SlotSet) (valid, invalid erasure.SlotSet) {
+	group := v.clusterMap.Groups[cluster.ExtentGroupID(stripe.ExtentID)]
+	slots = slots.Subtract(cluster.SelectSlots(group, func(driveID uint64) bool {
+		_, isSilent := v.silentDriveIDs.Load(driveID)
+		return isSilent
+	}))
+	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
+	defer cancel()
+	if valid, invalid = v.verifyBlocks(ctx, stripe, slots, stripe.Blocks); ctx.Err() != nil {
+		for slot := range slots.Subtract(valid.Union(invalid)).All() {
+			v.silentDriveIDs.Store(group.DriveIds[slot], nil)
+		}
+	}
+	return valid, invalid
 }
 
 // removeSkippedSlots limits the intact slots of stripes, which are in one extent, to the drives that have them. A writer sends
 // nothing more to a slot that it has skipped, so the answer for one stripe holds for the earlier ones. The last stripe normally
 // decides for all, and otherwise a bisection finds the last durable one.
-func (v verifier) removeSkippedSlots(ctx context.Context, stripes []*assessment) error {
+func (v *verifier) removeSkippedSlots(ctx context.Context, stripes []*assessment) error {
 	slices.SortFunc(stripes, func(a, b *assessment) int { return cmp.Compare(a.Blocks.Start, b.Blocks.Start) })
 	for position := len(stripes) - 1; len(stripes) > 0; position = len(stripes) / 2 {
 		probed := stripes[position]
@@ -48,7 +71,7 @@ func (v verifier) removeSkippedSlots(ctx context.Context, stripes []*assessment)
 }
 
 // findHolders returns intact slots of stripe whose drives have its last block: all of them, or enough for the durability rule.
-func (v verifier) findHolders(ctx context.Context, stripe *assessment) (erasure.SlotSet, error) {
+func (v *verifier) findHolders(ctx context.Context, stripe *assessment) (erasure.SlotSet, error) {
 	group := v.clusterMap.Groups[cluster.ExtentGroupID(stripe.ExtentID)]
 	online := stripe.intact.Intersect(v.clusterMap.FindOnlineSlots(group))
 	if !stripe.Geometry.IsDurable(online) {
@@ -66,7 +89,7 @@ func (v verifier) findHolders(ctx context.Context, stripe *assessment) (erasure.
 }
 
 // verifyBlocks classifies those of slots whose drives answer before the valid ones satisfy the durability rule.
-func (v verifier) verifyBlocks(ctx context.Context, stripe Stripe, slots erasure.SlotSet, blocks format.BlockRange) (valid, invalid erasure.SlotSet) {
+func (v *verifier) verifyBlocks(ctx context.Context, stripe Stripe, slots erasure.SlotSet, blocks format.BlockRange) (valid, invalid erasure.SlotSet) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
