@@ -23,9 +23,11 @@ A deleter reads the feed to its end, and keeps the deletions that wait in memory
 A delete marker likewise needs a deletion that no later change of the current version has followed. A marker by its date alone must be newer than every copy.
 The stored state is still one cursor, before the oldest waiting deletion.
 
+Null versions share one ID, so their deletion covers copies by date, up to the next upload. The first form noted that upload only in the last deletion. After two null markers in a row, the first then removed the copy of a later upload. The property test found that in 2 of its first 48 seeds.
+
 ## Test
 
-`TestUndoneDeletionOfUnversionedObjectDeletesNoCopy` and `TestSecondDeletionHasItsOwnDelay` failed before the fix. The property test checks the delay of each deletion at its target. No test in the suite fills the queue.
+`TestRepeatedNullMarkerDeletesNoLaterCopy` has that case. `TestUndoneDeletionOfUnversionedObjectDeletesNoCopy` and `TestSecondDeletionHasItsOwnDelay` failed before the fix. The property test checks the delay of each deletion at its target. No test in the suite fills the queue.
 
 ## Cost
 

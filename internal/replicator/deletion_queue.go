@@ -28,7 +28,7 @@ type deletion struct {
 	startTime time.Time
 	// undoTime and supersessionTime, unless zero, are those of the events that have cancelled the two effects.
 	undoTime, supersessionTime time.Time
-	// nextUploadMs is the date of the key's next null version.
+	// nextUploadMs is the earliest date of the key's later null versions.
 	nextUploadMs int64
 
 	// batch, unless nil, is applying the deletion.
@@ -43,8 +43,8 @@ type keyDeletions struct {
 	all []*deletion
 	// unsuperseded has those whose deletesKey still holds.
 	unsuperseded []*deletion
-	// lastNull is the last deletion of a null version, unless an upload has followed it.
-	lastNull *deletion
+	// recentNulls has the deletions of null versions whose date a later upload can still have.
+	recentNulls []*deletion
 }
 
 // deletionQueue has the deletions of one partition of the feed, and sees every later event of their keys.
@@ -71,7 +71,7 @@ func (q *deletionQueue) add(added *deletion) {
 		key.unsuperseded = append(key.unsuperseded, added)
 	}
 	if added.deletesVersion && added.VersionID == object.NullVersionID {
-		key.lastNull = added
+		key.recentNulls = append(key.recentNulls, added)
 	}
 }
 
@@ -87,6 +87,7 @@ func (q *deletionQueue) removeDone() {
 	q.pending = slices.DeleteFunc(q.pending, isDone)
 	for name := range changedKeys {
 		key := q.byKey[name]
+		key.recentNulls = slices.DeleteFunc(key.recentNulls, isDone)
 		if key.all, key.unsuperseded = slices.DeleteFunc(key.all, isDone), slices.DeleteFunc(key.unsuperseded, isDone); len(key.all) == 0 {
 			delete(q.byKey, name)
 		}
@@ -116,8 +117,11 @@ func (q *deletionQueue) observe(event *feed.Event) {
 			return !d.supersessionTime.IsZero()
 		})
 	}
-	if event.Kind == feed.Created && event.VersionID == object.NullVersionID && key.lastNull != nil {
-		key.lastNull.nextUploadMs, key.lastNull = eventTime.UnixMilli(), nil
+	if event.Kind == feed.Created && event.VersionID == object.NullVersionID {
+		key.recentNulls = slices.DeleteFunc(key.recentNulls, func(d *deletion) bool {
+			d.nextUploadMs = min(d.nextUploadMs, eventTime.UnixMilli())
+			return eventTime.Sub(d.Time) > 2*maxDateLead
+		})
 	}
 }
 

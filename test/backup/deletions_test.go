@@ -100,6 +100,20 @@ func TestNullDeleteMarkerDeletesCopiesOfNullVersion(t *testing.T) {
 	})
 }
 
+func TestRepeatedNullMarkerDeletesNoLaterCopy(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(10*time.Second, true, withoutMarkers)
+		f.setVersioning(source, types.BucketVersioningStatusSuspended)
+		f.deleteObject(source, "key", nil)
+		f.deleteObject(source, "key", nil)
+		f.putObject(source, "key", "1")
+		time.Sleep(3 * time.Second)
+		f.putObject(source, "key", "2")
+		time.Sleep(25 * time.Second)
+		f.expectContents(target, map[string][]string{"key": {"1", "2"}})
+	})
+}
+
 func TestRefusedKeyDelaysNoOtherDeletion(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		keys := f.listPartitionKeys(3)

@@ -75,6 +75,7 @@ func runWithCluster(t *testing.T, test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, ctx: t.Context()}
+		t.Cleanup(func() { time.Sleep(time.Second) }) // An HTTP transport finishes a dial after its request has ended.
 		f.Cluster = testcluster.New(t, testcluster.Options{NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError, ModifyConfig: limitGateways})
 		f.http = &http.Client{Transport: &http.Transport{DialContext: f.Dial, DisableCompression: true}}
 		t.Cleanup(f.http.CloseIdleConnections)
