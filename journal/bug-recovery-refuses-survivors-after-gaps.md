@@ -1,29 +1,40 @@
-# A recovery refuses correct survivors after gaps in the log
-
-**This bug is open.** The refusal changes nothing, and the operator can complete the recovery.
+# A recovery refused correct survivors after gaps in the log
 
 ## Found
 
-Seed 740121 of `TestSchedules` has change buffers of 16 KiB, so the log of control has several gaps. It then loses seven of control's nine voters. In about a quarter of its runs, `recover` refused with `ErrForkedSurvivor`, although the cluster never had a second history.
+By a model that ran the simulation. Seed 740121 of `TestSchedules` has change buffers of 16 KiB, so the log of control has dozens of gaps. It then loses seven of control's nine voters.
 
-Seed 740264 has the same buffers, and no survivor. `recover` listed ten histories of control, of which the last two had no readable checkpoint. The newest that could be selected ended 4.3 s before the loss.
-That looks like the same kind of refusal, but it did not recur in four runs, so neither its cause nor the remedy was checked.
+## Symptom
+
+In about a quarter of its runs, `recover` refused with `ErrForkedSurvivor`, although the cluster never had a second history. Seed 740264 once listed ten histories of control.
+The remedy, `--trust-single-survivor`, turns off the check for real forks.
 
 ## Cause
 
-The two survivors agree with each other, and their state is not in the log. `isSurvivorOnPath` accepts such a state only if every run of its incarnation is on the selected path. The path crosses a gap only if the log shows one history before it,
-and in both traced runs it ended at a gap, so that older runs of the same writer remained outside it. Why it did not cross that gap was not traced.
+The first guess, a race with the survivors' last write of the log, was wrong: three repetitions were refused too. The second, a checkpoint whose start precedes its marker, is possible, but was not what happened.
 
-The first guess was a race with the survivors' last write of the log. Three repetitions at intervals of 5 s were refused too, in each of three runs.
+A dump of the runs showed the same thing in both of eight runs that failed. The path crosses a gap only if the state before it is not dated after the state behind it.
+A leader whose buffer has just overflowed writes a link without a time, because a time would mark the end of the gap. If the buffer overflows again, that link is a tree of its own, whose only time is the leader's election.
+Every earlier state of that leader is then dated later, and counts as a second history.
 
-## Options
+## Fix
 
-| Option | Result |
+| Attempt | Result in the model of the chains, extended by such links and checkpoints |
 | --- | --- |
-| Ignore the runs that end before the start of the path | Not built. It weakens the detection of forks, and needs the model of the chains first. |
-| Move the survivors' directories away, as the manual advised | It discards the survivors' rows, and with them the writes in a gap after the last checkpoint and those after the log. |
-| **Add `--trust-single-survivor` if no directory was restored** | The manual now says this. In the three runs that took this path, the schedule passed every later check. |
+| None | Seed 0 has a false fork. |
+| Two states of one leadership need no times | Seed 41: a state to which voters were rolled back still had its first leader, so the rollback was missed. |
+| The same for each run of a state | Seed 43: the undated state also sorted before its predecessor, so the choice of the running leader gave an older state without a warning. |
+| Raise the times of a run to those of its leader's earlier runs | Seed 591: a later leader logs changes that precede the undated state. |
+| The same, and each change set and manifest has the time of its write | 5,000 logs pass. |
+
+That time only bounds the end of a history, so it marks no gap as ended. It does not count for a survivor, which writes long after its history has ended.
+
+SIMRESULT
 
 ## Test
 
-`TestRecoveryAcceptsSurvivorsAfterGapsInTheLog` is marked as an expected failure, and needs `-long`.
+`TestOverflowsOfOneLeaderCauseNoFork`, `TestGeneratedLogsWithOverflowsRecoverOneHistory`, and with `-long`, `TestRecoveryAcceptsSurvivorsAfterGapsInTheLog`.
+
+## Cost
+
+About 10 bytes for each change set and manifest, from cluster version 7. A log from before that version can still have the false fork of seed 591, which needs a change of leader between two overflows.

@@ -63,7 +63,7 @@ On nine real processes whose time was five minutes ahead, with one change of lea
 | A future time never proves that a run has ended, or that another has followed it | Chosen. A rollback without later changes is then not listed, and the recovery keeps every write. |
 
 A head with only future times is named by them, and `latest` selects none, because the order is unknown. `TestClockOfTheCommandCausesNoFork` runs the model with every position of that clock.
-One case still adds a head: two elections around a reset, a log that ends before the undone time, and a recovery after that time. Selecting the older state then warns of the discarded writes.
+One case still added a head [until release 0.6.0](bug-time-reset-gave-a-false-fork.md): two elections around a reset, a log that ends before the undone time, and a recovery after that time.
 
 ## What stays for one release
 

@@ -111,7 +111,7 @@ func (h *history) addChainedSet(writes *pebble.Batch, set *backuppb.ChangeSet, e
 			continue
 		}
 		if h.chain.runs != nil {
-			err = errors.Join(err, h.chain.runs.addLink(writes, chained, set.ForkVersion))
+			err = errors.Join(err, h.chain.runs.addLink(writes, chained, set))
 		}
 		for _, base := range bases {
 			err = errors.Join(err, h.addChainedLink(writes, base, chained))
@@ -188,6 +188,7 @@ func (h *history) selectHistory(manifests []*backuppb.Manifest) (next *history, 
 	for _, manifest := range manifests {
 		h.chain.runs.addCheckpoint(manifest)
 	}
+	h.chain.runs.dateRuns()
 	if err := h.chain.runs.markRuns(h.scratch.Database(), baseDigests); err != nil {
 		return nil, err
 	}

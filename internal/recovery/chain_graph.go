@@ -27,8 +27,8 @@ type chainRun struct {
 	marks []chainMark
 	// startMs and lastMs are the first and the last time at which it is known to have been served. They omit future times.
 	startMs, lastMs int64
-	// lastRawMs is lastMs with the future times. Such a time precedes a reset of the cluster time, or the clock of the command
-	// is behind. The run can therefore be earlier or later than any other, so no time proves that it has ended before one.
+	// lastRawMs is lastMs with the time of its last write to the log, and with the future times. Such a time precedes a reset of the cluster
+	// time, or the clock of the command is behind. The run can therefore be earlier or later than any other, so no time proves that it has ended before one.
 	lastRawMs int64
 	// currentMs is the last time at which it is known to have had every change. A new leader can log older ones.
 	currentMs int64
@@ -38,6 +38,8 @@ type chainRun struct {
 	confirmedElectionMs int64
 	isCheckpoint        bool
 	forkVersion         uint64
+	// firstTimeEpoch and lastTimeEpoch bound those of its writer's maps. A reset of the cluster time starts a higher one.
+	firstTimeEpoch, lastTimeEpoch uint64
 }
 
 // chainMark states that a run has the state digest until lastPosition.
@@ -96,10 +98,11 @@ type chainHead struct {
 	// position is the lowest tipPosition, because the positions after the last change differ between histories.
 	position *backuppb.Position
 	// The times are the highest of the runs.
-	startMs, lastMs, lastRawMs, currentMs, confirmedElectionMs int64
+	startMs, lastMs, lastRawMs int64
+	lastTimeEpoch              uint64
+	runs                       []*chainRun
 	// hasFutureStart reports that a run has only future times, the last of which counts as its startMs.
 	hasFutureStart bool
-	writerIDs      []uint64
 	// rootDigest and rootPosition are those of its tree.
 	rootDigest   uint64
 	rootPosition *backuppb.Position
@@ -107,7 +110,13 @@ type chainHead struct {
 
 // canPrecede reports whether one history can have h, then a gap, and then the tree of other.
 func (h *chainHead) canPrecede(other *chainHead) bool {
-	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) && h.currentMs <= other.lastRawMs
+	return h.rootDigest != other.rootDigest && other.rootPosition.IsAfter(h.position) &&
+		!slices.ContainsFunc(h.runs, func(run *chainRun) bool { return run.isLater(run.currentMs, other) })
+}
+
+// isLater reports whether timeMs, which is a time of r, follows the end of head. Times on the two sides of a reset prove no order.
+func (r *chainRun) isLater(timeMs int64, head *chainHead) bool {
+	return timeMs > head.lastRawMs && r.firstTimeEpoch >= head.lastTimeEpoch
 }
 
 // listHeads returns the last state of each history of runs, in the order of their starts. Those are the leaves, and
@@ -127,12 +136,11 @@ func (g *chainGraph) listHeads(runs []*chainRun) (heads []*chainHead) {
 		tip.hasFutureStart = tip.hasFutureStart || run.startMs == 0 && run.lastRawMs != 0
 		tip.lastRawMs = max(tip.lastRawMs, run.lastRawMs)
 		tip.lastMs = max(tip.lastMs, run.lastMs)
-		tip.currentMs = max(tip.currentMs, run.currentMs)
-		tip.writerIDs = append(tip.writerIDs, run.writer.id)
-		tip.confirmedElectionMs = max(tip.confirmedElectionMs, run.confirmedElectionMs)
+		tip.lastTimeEpoch = max(tip.lastTimeEpoch, run.lastTimeEpoch)
+		tip.runs = append(tip.runs, run)
 		g.addAncestors(isInner, g.parents[run.tipDigest].digest)
 	}
-	lastLeafTimes := map[uint64]int64{} // By digest, the highest lastRawMs of the leaves that follow it.
+	leafEnds := map[uint64]chainHead{} // By digest, the highest lastRawMs and lastTimeEpoch of the leaves that follow it.
 	for digest, leaf := range tips {
 		if isInner[digest] {
 			continue
@@ -140,11 +148,13 @@ func (g *chainGraph) listHeads(runs []*chainRun) (heads []*chainHead) {
 		ancestors := map[uint64]bool{}
 		g.addAncestors(ancestors, digest)
 		for ancestor := range ancestors {
-			lastLeafTimes[ancestor] = max(lastLeafTimes[ancestor], leaf.lastRawMs)
+			end := leafEnds[ancestor]
+			leafEnds[ancestor] = chainHead{lastRawMs: max(end.lastRawMs, leaf.lastRawMs), lastTimeEpoch: max(end.lastTimeEpoch, leaf.lastTimeEpoch)}
 		}
 	}
 	for digest, tip := range tips {
-		if !isInner[digest] || tip.confirmedElectionMs > lastLeafTimes[digest] {
+		isRollback := func(run *chainRun) bool { return run.isLater(run.confirmedElectionMs, new(leafEnds[digest])) }
+		if !isInner[digest] || slices.ContainsFunc(tip.runs, isRollback) {
 			tip.rootDigest = g.findRoot(digest)
 			tip.rootPosition = g.rootPositions[tip.rootDigest]
 			heads = append(heads, tip)
@@ -253,7 +263,7 @@ func (c historyChoice) selectHead(heads []*chainHead) *chainHead {
 		return nil
 	}
 	for _, head := range slices.Backward(heads) {
-		isRunning := slices.ContainsFunc(head.writerIDs, func(id uint64) bool { return c.leadershipIDs[id] })
+		isRunning := slices.ContainsFunc(head.runs, func(run *chainRun) bool { return c.leadershipIDs[run.writer.id] })
 		if c.timeMs != 0 && head.startMs <= c.timeMs || c.timeMs == 0 && isRunning {
 			return head
 		}

@@ -88,6 +88,12 @@ type chainModel struct {
 	abandoned [][]chainedRange
 	// hasGaps lets buffers overflow, and change sets get lost.
 	hasGaps bool
+	// isUndated makes logChanges omit the time of a link, as a leader does whose buffer has overflowed since that time.
+	isUndated bool
+	// hasWriteTimes selects the format of release.LoggedTimeEpochs.
+	hasWriteTimes bool
+	// resetMs is zero, or the time of a reset of the cluster time, which was clockLeadMs ahead before it.
+	resetMs int64
 	// futureMs is zero, or the first time that is in the future for the clock of the command.
 	futureMs int64
 }
@@ -95,6 +101,23 @@ type chainModel struct {
 func (m *chainModel) allocateID() uint64 {
 	m.counter++
 	return m.counter
+}
+
+const clockLeadMs = 1_000_000
+
+// readTime returns the cluster time and the time epoch of the instant id.
+func (m *chainModel) readTime(id uint64) (timeMs int64, timeEpoch uint64) {
+	if int64(id) < m.resetMs {
+		return int64(id) + clockLeadMs, 0
+	}
+	return int64(id), uint64(m.resetMs)
+}
+
+func (m *chainModel) readWrittenMs() (writtenMs int64) {
+	if m.hasWriteTimes {
+		writtenMs, _ = m.readTime(m.counter)
+	}
+	return writtenMs
 }
 
 func (m *chainModel) appendEntry(r *chainedRange) {
@@ -135,8 +158,12 @@ func (m *chainModel) splitRange(index int) {
 // logChanges writes a link without the last lag changes, on which the replicas have not agreed yet. The other voters can
 // miss the statement about it. Each replica has its own batches, so the first can start before the link.
 func (m *chainModel) logChanges(r *chainedRange, lag int) {
-	link := &backuppb.Link{Span: makeModelSpan(r.start, r.end), Previous: r.linked, Leadership: r.leadership}
-	set := &backuppb.ChangeSet{StoreId: 1, Links: []*backuppb.Link{link}}
+	link := &backuppb.Link{Span: makeModelSpan(r.start, r.end), Previous: r.linked}
+	nowMs, timeEpoch := m.readTime(m.counter)
+	leadMs := nowMs - int64(m.counter)
+	link.Leadership = &backuppb.Leadership{Id: r.leadership.Id, StartMs: r.leadership.StartMs + leadMs} // A leader computes it from the age of its election.
+	set := &backuppb.ChangeSet{StoreId: 1, Links: []*backuppb.Link{link}, TimeEpoch: timeEpoch}
+	set.WrittenMs = m.readWrittenMs()
 	agreed := r.changes[:max(0, len(r.changes)-lag)]
 	first := slices.IndexFunc(agreed, func(change chainedChange) bool { return change.position.IsAfter(r.linked) })
 	if first > 0 && agreed[first-1].position.Generation == agreed[first].position.Generation && m.random.IntN(3) == 0 {
@@ -146,7 +173,8 @@ func (m *chainModel) logChanges(r *chainedRange, lag int) {
 	for index := first; first >= 0 && index < len(agreed); index++ {
 		change := agreed[index]
 		if batch == nil || batch.Position.IsAfter(link.Previous) && (batch.Position.Generation != change.position.Generation || m.random.IntN(3) == 0) {
-			batch = &backuppb.ChangeBatch{Span: makeModelSpan(0, modelKeyCount), TimeMs: int64(change.id), PreviousDigest: change.previousDigest}
+			batch = &backuppb.ChangeBatch{Span: makeModelSpan(0, modelKeyCount), PreviousDigest: change.previousDigest}
+			batch.TimeMs, _ = m.readTime(change.id)
 			if len(set.Batches) > 0 && agreed[index-1].position.Generation == change.position.Generation && change.id%3 == 0 {
 				// A snapshot has brought the preceding batch ahead of its rows, so this one repeats an entry.
 				repeated := agreed[index-1]
@@ -166,7 +194,9 @@ func (m *chainModel) logChanges(r *chainedRange, lag int) {
 	}
 	link.Last = r.linked
 	if lag == 0 {
-		link.CompleteMs = int64(m.allocateID())
+		if !m.isUndated {
+			link.CompleteMs, _ = m.readTime(m.allocateID())
+		}
 		if batch == nil {
 			link.IdleDigest = r.getDigest()
 		}
@@ -181,12 +211,13 @@ func (m *chainModel) logChanges(r *chainedRange, lag int) {
 
 func (m *chainModel) writeCheckpoint(r *chainedRange) {
 	m.appendEntry(r)
-	startMs := int64(m.allocateID())
+	startMs, timeEpoch := m.readTime(m.allocateID())
 	m.logChanges(r, 0)
 	chunk := &backuppb.Chunk{ExtentId: m.allocateID(), FirstKey: []byte("o"), LastKey: []byte("p")}
 	m.checkpointRows[chunk.ExtentId] = appendRows(nil, r.listRows(nil))
 	m.manifests = append(m.manifests, &backuppb.Manifest{
 		Span: makeModelSpan(r.start, r.end), Position: r.last, StartMs: startMs, Digest: r.getDigest(), Chunks: []*backuppb.Chunk{chunk},
+		Leadership: r.leadership, TimeEpoch: timeEpoch, WrittenMs: m.readWrittenMs(),
 	})
 }
 
@@ -274,6 +305,9 @@ func (m *chainModel) recoverRows(t *testing.T, choice historyChoice) (result cha
 	}
 	h := newHistory(request)
 	h.chain = newChainState(int64(m.counter))
+	if m.resetMs != 0 { // The time has passed that of the reset again.
+		h.chain = newChainState(int64(m.counter) + clockLeadMs)
+	}
 	if m.futureMs != 0 {
 		h.chain = newChainState(m.futureMs - time.Minute.Milliseconds() - 1)
 	}
@@ -411,7 +445,7 @@ func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		m := newChainModel(seed)
-		m.hasGaps = seed%3 == 0
+		m.hasGaps, m.hasWriteTimes = seed%3 == 0, seed%5 == 0
 		for range 10 + m.random.IntN(70) {
 			m.runStep(int(seed % 4))
 		}
@@ -428,6 +462,81 @@ func TestGeneratedLogsRecoverOneHistory(t *testing.T) {
 	t.Logf("%d logs have a restore, and %d of them need a choice", restoredCount, forkedCount)
 }
 
+// overflowBuffer loses changes of r. The next state in the log is an undated link without changes, or a checkpoint that has started before them.
+func (m *chainModel) overflowBuffer(r *chainedRange) {
+	startMs := int64(m.allocateID())
+	m.writeChanges(r, 1)
+	m.logChanges(r, 0)
+	m.writeChanges(r, 1+m.random.IntN(3))
+	r.linked = r.last
+	m.isUndated = true
+	if m.random.IntN(2) == 0 {
+		m.logChanges(r, 0)
+	} else {
+		m.writeCheckpoint(r)
+		m.manifests[len(m.manifests)-1].StartMs = startMs
+	}
+	m.isUndated = false
+	if m.random.IntN(2) == 0 {
+		m.writeChanges(r, 1)
+		r.linked = r.last
+	}
+}
+
+func TestGeneratedLogsWithOverflowsRecoverOneHistory(t *testing.T) {
+	seeds := []uint64{41, 43, 591} // Each has found a defect.
+	for offset := range uint64(*chainSeedCount / 4) {
+		seeds = append(seeds, *firstChainSeed+offset)
+	}
+	for _, seed := range seeds {
+		m := newChainModel(seed)
+		m.hasGaps, m.hasWriteTimes = true, true
+		for range 10 + m.random.IntN(50) {
+			if m.runStep(int(seed % 3)); m.random.IntN(6) == 0 {
+				m.overflowBuffer(&m.ranges[m.random.IntN(len(m.ranges))])
+			}
+		}
+		m.completeLog()
+		if _, err := m.checkRecoveries(t); err != nil {
+			t.Fatalf("seed %d: %v%s", seed, err, m.formatLog())
+		}
+		if len(m.abandoned) == 0 && len(m.ranges) == 1 {
+			if err := m.checkSurvivor(t); err != nil {
+				t.Fatalf("seed %d: a survivor with one more change gave the error %v%s", seed, err, m.formatLog())
+			}
+		}
+	}
+}
+
+// The log has the format of cluster version 6.
+func TestOverflowsOfOneLeaderCauseNoFork(t *testing.T) {
+	m := newChainModel(1)
+	m.hasGaps = true
+	for range 20 {
+		m.overflowBuffer(&m.ranges[0])
+	}
+	m.completeLog()
+	if _, err := m.checkRecoveries(t); errors.Join(err, m.checkSurvivor(t)) != nil {
+		t.Errorf("the recovery gave the error %v, and that from a survivor %v%s", err, m.checkSurvivor(t), m.formatLog())
+	}
+}
+
+// checkSurvivor selects the history for a replica of the only range that has a change after the log.
+func (m *chainModel) checkSurvivor(t *testing.T) error {
+	r := &m.ranges[0]
+	m.writeChanges(r, 1)
+	h := newHistory(makeHistoryRequest(vfs.NewMem(), &recoverypb.Base{Span: makeModelSpan(0, modelKeyCount), Position: r.last, Digest: r.getDigest()}))
+	h.chain = newChainState(int64(m.counter))
+	return h.useLog(t.Context(), func(h *history) (err error) {
+		for _, set := range m.sets {
+			message, _ := set.MarshalVT()
+			err = errors.Join(err, h.addChangeSet(message, 1))
+		}
+		_, selectionErr := h.selectHistory(backup.SortManifests(m.manifests, "", func(uint64) bool { return true }))
+		return errors.Join(err, selectionErr)
+	})
+}
+
 func TestClockOfTheCommandCausesNoFork(t *testing.T) {
 	for seed := range uint64(*chainSeedCount / 4) {
 		m := newChainModel(*firstChainSeed + seed)
@@ -440,6 +549,51 @@ func TestClockOfTheCommandCausesNoFork(t *testing.T) {
 		if _, err := m.checkRecoveries(t); err != nil {
 			t.Fatalf("seed %d, with future times from %d: %v%s", *firstChainSeed+seed, m.futureMs, err, m.formatLog())
 		}
+	}
+}
+
+func TestResetOfTheClusterTimeCausesNoFork(t *testing.T) {
+	for offset := range uint64(*chainSeedCount / 4) {
+		seed := *firstChainSeed + offset
+		m := newChainModel(seed)
+		m.hasGaps, m.hasWriteTimes, m.resetMs = seed%2 == 0, true, int64(m.counter)+1+m.random.Int64N(60)
+		for range 10 + m.random.IntN(70) {
+			m.runStep(0)
+		}
+		m.completeLog()
+		if _, err := m.checkRecoveries(t); err != nil {
+			t.Fatalf("seed %d, with a reset at %d: %v%s", seed, m.resetMs, err, m.formatLog())
+		}
+	}
+}
+
+// No reader can tell these two executions apart, so it reports the gap of both.
+func TestForkInsideAGapLeavesTheLogOfOneHistory(t *testing.T) {
+	var logs []string
+	for _, isRestored := range []bool{false, true} {
+		m := newChainModel(1)
+		copied := slices.Clone(m.ranges)
+		m.writeChanges(&m.ranges[0], 2)
+		m.completeLog()
+		if !isRestored {
+			copied = m.ranges
+		}
+		m.restartVoters(copied)
+		r := &m.ranges[0]
+		for r.last.Index < 10 {
+			m.appendEntry(r)
+		}
+		m.writeChanges(r, 1)
+		r.linked = r.last
+		m.writeChanges(r, 1)
+		m.completeLog()
+		if result, err := m.recoverRows(t, historyChoice{}); err != nil || len(result.gaps) != 1 {
+			t.Errorf("with isRestored %t, the recovery gave the gaps %v and the error %v, expected one gap", isRestored, result.gaps, err)
+		}
+		logs = append(logs, m.formatLog())
+	}
+	if logs[0] != logs[1] {
+		t.Errorf("the logs differ:%s\n%s", logs[0], logs[1])
 	}
 }
 

@@ -74,13 +74,16 @@ type runTip struct {
 }
 
 // addLink extends or starts a run, and adds the entries of link to writes.
-func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion uint64) error {
+func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, set *backuppb.ChangeSet) error {
 	rootDigest, tipDigest := link.IdleDigest, link.IdleDigest
-	nowMs := t.nowMs
+	nowMs := selectEarlierMs(t.nowMs, set.WrittenMs)
 	electionMs := cluster.DiscardFutureTime(link.Leadership.GetStartMs(), nowMs)
 	var entries []byte
 	var lastChangeMs, lastWriteMs int64
 	lastRawMs := max(link.Leadership.GetStartMs(), link.CompleteMs)
+	if link.Leadership != nil { // A survivor writes long after its history has ended.
+		lastRawMs = max(lastRawMs, set.WrittenMs)
+	}
 	for index, batch := range link.batches {
 		if index == 0 {
 			rootDigest = batch.PreviousDigest
@@ -109,6 +112,7 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 		runIndex = len(t.runs)
 		t.runs = append(t.runs, &chainRun{
 			writer: link.writer, span: link.Span, rootDigest: rootDigest, tipDigest: rootDigest, rootPosition: link.previous, tipPosition: link.Last,
+			firstTimeEpoch: set.TimeEpoch,
 		})
 	}
 	run := t.runs[runIndex]
@@ -125,7 +129,8 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 	if link.Leadership != nil && completeMs >= electionMs {
 		run.confirmedElectionMs = selectEarlierMs(run.confirmedElectionMs, electionMs)
 	}
-	run.forkVersion = max(run.forkVersion, forkVersion)
+	run.forkVersion = max(run.forkVersion, set.ForkVersion)
+	run.firstTimeEpoch, run.lastTimeEpoch = min(run.firstTimeEpoch, set.TimeEpoch), max(run.lastTimeEpoch, set.TimeEpoch)
 	if len(entries) == 0 {
 		return nil
 	}
@@ -138,10 +143,36 @@ func (t *runTable) addLink(writes *pebble.Batch, link *chainedLink, forkVersion 
 func (t *runTable) addCheckpoint(manifest *backuppb.Manifest) {
 	startMs := cluster.DiscardFutureTime(manifest.StartMs, t.nowMs)
 	t.runs = append(t.runs, &chainRun{
-		span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
+		writer: chainWriter{id: manifest.Leadership.GetId()}, span: manifest.Span, rootDigest: manifest.Digest, tipDigest: manifest.Digest,
 		rootPosition: manifest.Position, tipPosition: manifest.Position, lastPosition: manifest.Position,
-		startMs: startMs, lastMs: startMs, lastRawMs: manifest.StartMs, currentMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion,
+		startMs: startMs, lastMs: startMs, lastRawMs: max(manifest.StartMs, manifest.WrittenMs),
+		currentMs: startMs, isCheckpoint: true, forkVersion: manifest.ForkVersion, firstTimeEpoch: manifest.TimeEpoch, lastTimeEpoch: manifest.TimeEpoch,
 	})
+}
+
+// dateRuns raises the times of each run to those of its writer's runs at lower positions, because a writer has one history.
+// The run's own can be earlier: a link after an overflow has only the time of the election, and a checkpoint that of its start.
+func (t *runTable) dateRuns() {
+	runsByWriter := map[uint64][]*chainRun{}
+	for _, run := range t.runs {
+		if run.writer.id != 0 {
+			runsByWriter[run.writer.id] = append(runsByWriter[run.writer.id], run)
+		}
+	}
+	for _, runs := range runsByWriter {
+		earlier := slices.SortedFunc(slices.Values(runs), func(a, b *chainRun) int { return a.tipPosition.Compare(b.tipPosition) })
+		slices.SortFunc(runs, func(a, b *chainRun) int { return a.rootPosition.Compare(b.rootPosition) })
+		var lastMs, lastRawMs int64
+		for _, run := range runs {
+			for ; len(earlier) > 0 && run.rootPosition.IsAfter(earlier[0].tipPosition); earlier = earlier[1:] {
+				lastMs, lastRawMs = max(lastMs, earlier[0].lastMs), max(lastRawMs, earlier[0].lastRawMs)
+			}
+			if run.startMs != 0 && run.startMs <= lastMs {
+				run.startMs = lastMs + 1
+			}
+			run.lastMs, run.lastRawMs = max(run.lastMs, lastMs), max(run.lastRawMs, lastRawMs)
+		}
+	}
 }
 
 // markRuns sets the marks of all runs, which include those of baseDigests.

@@ -167,6 +167,7 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	if !clusterMap.Supports(release.ChainedLog) { // The map precedes the marker, so no leader of 0.4.0 follows a digest.
 		manifest.Digest = 0
 	}
+	manifest.TimeEpoch, manifest.WrittenMs = s.readWriteTime(clusterMap)
 	manifest.Leadership = s.describeLeadership(host, groupID)
 	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, encodeMessage(manifest)); err != nil {
 		return err
@@ -175,6 +176,14 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	s.config.Cipher.recordCheckpoint(startTime)
 	s.publishCoverage(&backuppb.Coverage{GroupId: groupID, Generation: manifest.Position.Generation, Checkpoint: manifest.Position, CheckpointMs: manifest.StartMs})
 	return nil
+}
+
+// readWriteTime returns the time_epoch and the written_ms of a change set or a manifest.
+func (s *Service) readWriteTime(clusterMap *cluster.Map) (timeEpoch uint64, writtenMs int64) {
+	if !clusterMap.Supports(release.LoggedTimeEpochs) {
+		return 0, 0
+	}
+	return clusterMap.Header.TimeEpoch, s.config.Clock.Now().UnixMilli()
 }
 
 // writeRows stores the rows of view, describes them in manifest, and returns their digest.

@@ -248,6 +248,7 @@ func (s *Service) appendChanges(ctx context.Context, host *replication.Host) err
 	clusterMap := s.config.Source.Map()
 	write.set.MapVersion = clusterMap.Version
 	write.set.ForkVersion = clusterMap.Header.ForkVersion
+	write.set.TimeEpoch, write.set.WrittenMs = s.readWriteTime(clusterMap)
 	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err

@@ -135,6 +135,8 @@ type ChangeSet struct {
 	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`            // The writer. It is zero below cluster version 5, whose links have no times.
 	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // Of the writer. It is zero below cluster version 5.
 	ForkVersion   uint64                 `protobuf:"varint,5,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"` // Of the writer's map. Releases before 0.5.0 omit it.
+	TimeEpoch     uint64                 `protobuf:"varint,6,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`       // Of the writer's map. It needs cluster version 7.
+	WrittenMs     int64                  `protobuf:"varint,7,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`       // The writer's cluster time. A much later time in the set precedes a reset. It needs cluster version 7.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,20 @@ func (x *ChangeSet) GetMapVersion() uint64 {
 func (x *ChangeSet) GetForkVersion() uint64 {
 	if x != nil {
 		return x.ForkVersion
+	}
+	return 0
+}
+
+func (x *ChangeSet) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
+}
+
+func (x *ChangeSet) GetWrittenMs() int64 {
+	if x != nil {
+		return x.WrittenMs
 	}
 	return 0
 }
@@ -739,7 +755,9 @@ type Manifest struct {
 	ForkVersion uint64      `protobuf:"varint,9,opt,name=fork_version,json=forkVersion,proto3" json:"fork_version,omitempty"`
 	Leadership  *Leadership `protobuf:"bytes,10,opt,name=leadership,proto3" json:"leadership,omitempty"` // Absent below cluster version 5.
 	// The change digest at position. It needs cluster version 6, so every later link of this history has digests too.
-	Digest uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest    uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	TimeEpoch uint64 `protobuf:"varint,12,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"` // Of the writer's map at start_ms. This field and the next need cluster version 7.
+	WrittenMs int64  `protobuf:"varint,13,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // The cluster time after its rows were written.
 	// If set, it replaces chunks, which are most of a manifest's memory. It is never stored.
 	Summary       *ChunkSummary `protobuf:"bytes,120,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -849,6 +867,20 @@ func (x *Manifest) GetLeadership() *Leadership {
 func (x *Manifest) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *Manifest) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
+}
+
+func (x *Manifest) GetWrittenMs() int64 {
+	if x != nil {
+		return x.WrittenMs
 	}
 	return 0
 }
@@ -1445,14 +1477,18 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xcf\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x8d\x02\n" +
 	"\tChangeSet\x126\n" +
 	"\abatches\x18\x01 \x03(\v2\x1c.tristore.backup.ChangeBatchR\abatches\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12!\n" +
-	"\ffork_version\x18\x05 \x01(\x04R\vforkVersion\"\xc5\x02\n" +
+	"\ffork_version\x18\x05 \x01(\x04R\vforkVersion\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18\x06 \x01(\x04R\ttimeEpoch\x12\x1d\n" +
+	"\n" +
+	"written_ms\x18\a \x01(\x03R\twrittenMs\"\xc5\x02\n" +
 	"\vChangeBatch\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -1498,7 +1534,7 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x03Gap\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xeb\x03\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\xa9\x04\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
@@ -1514,7 +1550,11 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"leadership\x18\n" +
 	" \x01(\v2\x1b.tristore.backup.LeadershipR\n" +
 	"leadership\x12\x16\n" +
-	"\x06digest\x18\v \x01(\x06R\x06digest\x127\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18\f \x01(\x04R\ttimeEpoch\x12\x1d\n" +
+	"\n" +
+	"written_ms\x18\r \x01(\x03R\twrittenMs\x127\n" +
 	"\asummary\x18x \x01(\v2\x1d.tristore.backup.ChunkSummaryR\asummary\"\x90\x01\n" +
 	"\fChunkSummary\x12*\n" +
 	"\x11catalog_extent_id\x18\x01 \x01(\x06R\x0fcatalogExtentId\x12\x14\n" +

@@ -72,6 +72,8 @@ func (m *ChangeSet) CloneVT() *ChangeSet {
 	r.StoreId = m.StoreId
 	r.MapVersion = m.MapVersion
 	r.ForkVersion = m.ForkVersion
+	r.TimeEpoch = m.TimeEpoch
+	r.WrittenMs = m.WrittenMs
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*ChangeBatch, len(rhs))
 		for k, v := range rhs {
@@ -278,6 +280,8 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.ForkVersion = m.ForkVersion
 	r.Leadership = m.Leadership.CloneVT()
 	r.Digest = m.Digest
+	r.TimeEpoch = m.TimeEpoch
+	r.WrittenMs = m.WrittenMs
 	r.Summary = m.Summary.CloneVT()
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*Chunk, len(rhs))
@@ -596,6 +600,12 @@ func (this *ChangeSet) EqualVT(that *ChangeSet) bool {
 	if this.ForkVersion != that.ForkVersion {
 		return false
 	}
+	if this.TimeEpoch != that.TimeEpoch {
+		return false
+	}
+	if this.WrittenMs != that.WrittenMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -907,6 +917,12 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		return false
 	}
 	if this.Digest != that.Digest {
+		return false
+	}
+	if this.TimeEpoch != that.TimeEpoch {
+		return false
+	}
+	if this.WrittenMs != that.WrittenMs {
 		return false
 	}
 	if !this.Summary.EqualVT(that.Summary) {
@@ -1315,6 +1331,16 @@ func (m *ChangeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WrittenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.TimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ForkVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkVersion))
@@ -1870,6 +1896,16 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.WrittenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.TimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeEpoch))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -2546,6 +2582,12 @@ func (m *ChangeSet) SizeVT() (n int) {
 	if m.ForkVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkVersion))
 	}
+	if m.TimeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
+	}
+	if m.WrittenMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2781,6 +2823,12 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 9
+	}
+	if m.TimeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeEpoch))
+	}
+	if m.WrittenMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenMs))
 	}
 	if m.Summary != nil {
 		l = m.Summary.SizeVT()
@@ -3339,6 +3387,44 @@ func (m *ChangeSet) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForkVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeEpoch", wireType)
+			}
+			m.TimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenMs", wireType)
+			}
+			m.WrittenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4815,6 +4901,44 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeEpoch", wireType)
+			}
+			m.TimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenMs", wireType)
+			}
+			m.WrittenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Summary", wireType)
