@@ -143,16 +143,21 @@ func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bo
 }
 
 func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *replicationpb.ErasureTimes) error {
-	if p.Source.Map().AreDeletionsSuspended() {
+	start := p.Clock.Now()
+	// The result satisfies every request before start, so the map must have them all.
+	clusterMap, err := maintenance.CallWithTimeout(ctx, p.Source.RefreshMap)
+	if err != nil {
+		return fmt.Errorf("read the requests for erasure: %w", err)
+	}
+	if clusterMap.AreDeletionsSuspended() {
 		return cluster.ErrDeletionsSuspended
 	}
-	start := p.Clock.Now()
 	if err := p.RemoveScratchDirectory(); err != nil {
 		return err
 	}
 	commitIndexes, recoveryLag, coversAllKeys := p.Surveyor.ReadCommitIndexes(ctx)
 	// A snapshot has the unarchived changes of its range, and can reach any store after this purge.
-	if requestedMs := p.Source.Map().Header.ErasureRequestedMs; requestedMs <= start.UnixMilli() {
+	if requestedMs := clusterMap.Header.ErasureRequestedMs; requestedMs <= start.UnixMilli() {
 		if start.Add(-recoveryLag).UnixMilli() < requestedMs {
 			return errors.New("changes from before the request are not yet in the change log")
 		}
