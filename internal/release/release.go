@@ -88,7 +88,10 @@ const QuarantineHolds = Release060
 // FreedQuarantines lets an extent without an intact slot be quarantined while deletions are suspended.
 const FreedQuarantines = Release060
 
-// LoggedTimeEpochs adds the time epoch to change sets and manifests.
+// AdoptedProtection exempts the versioning and the object lock that a recovery adopts from the limit of all buckets.
+const AdoptedProtection = Release060
+
+// LoggedTimeEpochs adds the time epoch and the time of the write to change sets and manifests.
 const LoggedTimeEpochs = Release060
 
 // DownEpochs adds the epoch since which a node is down, and the epochs of the open extents in control's status.

@@ -153,12 +153,17 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 }
 
 // checkBucketBytes never refuses a deletion, a change that adds no bytes, or the record that a committed configuration is applied.
+// Nor does it refuse the few bytes of the protection that an unfinished recovery adopts from the ranges.
 func checkBucketBytes(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.Result {
 	countBytes := func(bucket *clusterpb.Bucket) int {
 		if current.StoredVersion() < release.Release040 {
 			return bucket.SizeVT()
 		}
-		return bucket.SizeVT() - (&clusterpb.Bucket{AppliedConfigurationVersion: bucket.GetAppliedConfigurationVersion()}).SizeVT()
+		exempt := &clusterpb.Bucket{AppliedConfigurationVersion: bucket.GetAppliedConfigurationVersion()}
+		if current.StoredVersion() >= release.AdoptedProtection && cluster.GetRecoveryPhase(current.Header).IsUnfinished() {
+			exempt.Versioning, exempt.ObjectLock, exempt.ConfigurationVersion = bucket.GetVersioning(), bucket.GetObjectLock(), bucket.GetConfigurationVersion()
+		}
+		return bucket.SizeVT() - exempt.SizeVT()
 	}
 	addedBytes := 0
 	for _, next := range changed {

@@ -272,6 +272,21 @@ func TestBucketLimitAdmitsTheAppliedConfigurationVersion(t *testing.T) {
 	s.expectCode(controlpb.Result_OK, modifyBucket(recordApplication))
 }
 
+func TestBucketLimitAdmitsTheProtectionThatARecoveryAdopts(t *testing.T) {
+	s := newSmallStore(t)
+	bucketID := s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: "full"}}})).CreatedBucketId
+	s.workingMap.Buckets[bucketID].CorsXml = make([]byte, maxBucketBytes)
+	s.workingMap.Header.ClusterVersion = uint32(release.AdoptedProtection)
+	adopted := s.workingMap.Buckets[bucketID].CloneVT()
+	adopted.Versioning, adopted.ConfigurationVersion = clusterpb.Versioning_VERSIONING_ENABLED, 1<<40
+	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{adopted}}))
+	BeginIncarnation(s.workingMap.Header, 1)
+	larger := adopted.CloneVT()
+	larger.CorsXml = append(larger.CorsXml, 0)
+	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{larger}}))
+	s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{adopted}}))
+}
+
 // Every node loads the whole map from one message, so a larger map would keep all of them from starting.
 func TestCORSDocumentsCannotMakeTheMapExceedOneMessage(t *testing.T) {
 	s := newSmallStore(t)
