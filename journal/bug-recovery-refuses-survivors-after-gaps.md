@@ -29,7 +29,7 @@ Every earlier state of that leader is then dated later, and counts as a second h
 
 That time only bounds the end of a history, so it marks no gap as ended. It does not count for a survivor, which writes long after its history has ended.
 
-SIMRESULT
+Seed 740121, ended after its first recovery, was refused in 2 of 8 runs before the fix, and in 0 of 9 after it, in which every run of the log was on the path. Seed 740264 was not run again.
 
 ## Test
 
