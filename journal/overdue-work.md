@@ -39,7 +39,7 @@ The first version was built on the tree `261b4f9`, which measured its scan: 0.97
 
 ## Limits
 
-- Ages start over with a new control leader, so a cluster whose leader changes every few days never reports late repair or rewrites.
+- Ages start over when a control node restarts. They [no longer do](bug-overdue-ages-restart-with-the-leader.md) with each new leader.
   `REPAIR_PENDING`, `JOB_FAILING` and the alert for a repair that writes nothing remain.
 - In a backlog of more than 64 extents in a group, a single stuck extent is tracked only once it enters the sample.
 - The 4 MiB/s are a choice, half of the default scrub rate, and not a measurement.
