@@ -1,7 +1,5 @@
 # Checks passed for objects whose master key a recovery had given up
 
-**This bug is partly open.** `damaged` and `audit` do not list such objects, and `MASTER_KEY_LOST` stays after they have been uploaded again.
-
 ## Found
 By a model that tested the operator's tools.
 
@@ -16,8 +14,12 @@ Only one finding read the mark of a lost key. The other checks examine the activ
 The status lists the lost keys, each with a node that still holds it. `master-key verify` fails for a file that lacks one, and `verify` reports an object under one as unreadable.
 While no key is active, the finding names the node with a copy, and `master-key create` refuses to replace that copy.
 
-## Test
-`TestMasterKeyCommandsRefuseAFileThatLacksAPendingOrLostKey`, `TestGatewayEncryptsNothingUnderALostMasterKey`.
+`damaged` scans the envelopes of all versions, parts and uploads while a key is lost, and lists those that need it. If it finds none, it records that in the header of control, which ends the finding
+and the objection of `master-key verify`. A recovery clears the record. Reading each row by itself would have needed no new field in the index's protocol, but one request per version.
 
-## What remains
-Listing the objects, and ending the finding, both need a scan of every row's envelope. The audit's scan returns only locators, so that changes its protocol. It has not been attempted.
+## Test
+`TestMasterKeyCommandsRefuseAFileThatLacksAPendingOrLostKey`, `TestGatewayEncryptsNothingUnderALostMasterKey`, `TestLostMasterKeyIsReportedUntilItsObjectsAreReplaced`.
+
+## Cost and limits
+The scan and the record need cluster version 7. Before it, `damaged` says that its list is incomplete. `audit` still checks only the locators.
+If `undelete` restores such an object after the finding has ended, the finding returns only with the next `damaged`.

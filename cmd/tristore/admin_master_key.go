@@ -98,7 +98,7 @@ func verifyMasterKey(command *cobra.Command, flags *adminFlags, path string) err
 		return fmt.Errorf("%s lacks master key %v, which a rotation has written and which is not active yet; back up the new master-key.json", path, pendingID)
 	}
 	for _, lost := range lostKeys {
-		if checkKeyID(key, lost.ID) != nil {
+		if !lost.Unused && checkKeyID(key, lost.ID) != nil {
 			return fmt.Errorf("%s holds the active master key %v, but decrypts no object of master key %s, which a recovery has given up", path, activeID, lost.ID)
 		}
 	}

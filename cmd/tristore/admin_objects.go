@@ -82,7 +82,7 @@ func newDamagedCommand(flags *adminFlags) *cobra.Command {
 		checkResult: func(report adminapi.DamageReport) error {
 			return buildResultError(len(report.Objects) > 0, exitCritical, "objects are unreadable")
 		},
-	}.attach(flags, &cobra.Command{Use: "damaged", Short: "List the keys of unreadable objects; scans the index if an extent is damaged"})
+	}.attach(flags, &cobra.Command{Use: "damaged", Short: "List the keys of unreadable objects; scans the index if an extent is damaged or a master key is lost"})
 }
 
 func newAuditCommand(flags *adminFlags) *cobra.Command {

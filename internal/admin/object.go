@@ -12,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/health"
@@ -51,8 +50,8 @@ func (s *Service) locateObject(ctx context.Context, request adminapi.ObjectReque
 		Extents: []adminapi.ObjectExtent{}, Problems: []string{}, Readable: request.Verify,
 	}
 	if request.Verify {
-		if id := s.findLostMasterKey(ctx, object.Envelope); id != "" {
-			location.Problems, location.Readable = append(location.Problems, "it is encrypted under master key "+id+", which no node holds"), false
+		if masterKeyID := s.findLostKeys(ctx).findInObject(object); masterKeyID != 0 {
+			location.Problems, location.Readable = append(location.Problems, describeLostKey(masterKeyID)), false
 		}
 	}
 	for _, locators := range groupByExtent(object.Locators) {
@@ -69,18 +68,6 @@ func (s *Service) locateObject(ctx context.Context, request adminapi.ObjectReque
 		location.Extents = append(location.Extents, described)
 	}
 	return location, nil
-}
-
-// findLostMasterKey returns the ID of the master key that envelope needs if that key is lost, and otherwise "".
-func (s *Service) findLostMasterKey(ctx context.Context, envelope []byte) string {
-	clusterKeyID, _ := encryption.ParseEnvelopeKeyID(envelope) // An object in clear text has no envelope, and no key has the ID zero.
-	for _, key := range s.Control.Map().KeyRing.GetKeys() {
-		lost := adminapi.LostMasterKey{ID: encryption.KeyID(key.MasterKeyId).String()}
-		if key.Id == uint64(clusterKeyID) && key.IsLost && slices.Contains(s.takeSnapshot(ctx).ListLostMasterKeys(), lost) {
-			return lost.ID
-		}
-	}
-	return ""
 }
 
 // groupByExtent orders the extents by their first locator.

@@ -59,15 +59,19 @@ func (s *Service) visitVersions(ctx context.Context, key index.Key, visit func(a
 		if err != nil && !errors.Is(err, index.ErrNotFound) {
 			return err
 		}
-		var fault adminapi.ObjectFault
-		isVersioned := s.Control.Map().Buckets[key.BucketID].GetVersioning() != clusterpb.Versioning_VERSIONING_OFF
-		if isVersioned || listed.Object.HasVersionId || !listed.IsLatest {
-			fault.VersionID = listed.Object.FormatVersionID()
-		}
-		visit(fault, object.GetLocators())
+		visit(adminapi.ObjectFault{VersionID: s.formatFaultVersionID(key.BucketID, listed)}, object.GetLocators())
 		query.After = key.Name
 		query.AfterVersionNumber = &listed.Object.VersionNumber
 	}
+}
+
+// formatFaultVersionID returns the VersionID of an adminapi.ObjectFault.
+func (s *Service) formatFaultVersionID(bucketID uint64, listed *indexpb.ListedVersion) string {
+	isVersioned := s.Control.Map().Buckets[bucketID].GetVersioning() != clusterpb.Versioning_VERSIONING_OFF
+	if isVersioned || listed.Object.HasVersionId || !listed.IsLatest {
+		return listed.Object.FormatVersionID()
+	}
+	return ""
 }
 
 func (s *Service) visitUploads(ctx context.Context, key index.Key, visit func(adminapi.ObjectFault, []*clusterpb.Locator)) error {
@@ -81,26 +85,28 @@ func (s *Service) visitUploads(ctx context.Context, key index.Key, visit func(ad
 			return err
 		}
 		uploadID = uploads[0].Upload.UploadId
-		locators, err := s.listPartLocators(ctx, key, uploadID)
+		_, parts, err := s.readUpload(ctx, key, uploadID)
 		if err != nil && !errors.Is(err, index.ErrNoSuchUpload) {
 			return err
+		}
+		var locators []*clusterpb.Locator
+		for _, part := range parts {
+			locators = append(locators, part.Locators...)
 		}
 		visit(adminapi.ObjectFault{UploadID: hex.EncodeToString(uploadID)}, locators)
 	}
 }
 
-func (s *Service) listPartLocators(ctx context.Context, key index.Key, uploadID []byte) (locators []*clusterpb.Locator, err error) {
+// readUpload returns an upload with all its parts.
+func (s *Service) readUpload(ctx context.Context, key index.Key, uploadID []byte) (upload *indexpb.Upload, parts []*indexpb.Part, err error) {
 	for afterPartNumber := uint32(0); ; {
-		parts, err := callWithTimeout(ctx, func(ctx context.Context) ([]*indexpb.Part, error) {
-			_, parts, err := s.Index.GetUpload(ctx, key, uploadID, afterPartNumber, scanPageSize)
-			return parts, err
+		page, err := callWithTimeout(ctx, func(ctx context.Context) (page []*indexpb.Part, err error) {
+			upload, page, err = s.Index.GetUpload(ctx, key, uploadID, afterPartNumber, scanPageSize)
+			return page, err
 		})
-		if err != nil || len(parts) == 0 {
-			return locators, err
+		if err != nil || len(page) == 0 {
+			return upload, parts, err
 		}
-		for _, part := range parts {
-			locators = append(locators, part.Locators...)
-			afterPartNumber = part.Number
-		}
+		parts, afterPartNumber = append(parts, page...), page[len(page)-1].Number
 	}
 }

@@ -87,6 +87,9 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 		report.Objects = audited.Dangling
 		report.Truncated = isTruncated
 	}
+	if err := s.addObjectsOfLostKeys(ctx, &report); err != nil {
+		return report, fmt.Errorf("list the objects of lost master keys: %w", err)
+	}
 	report.ExtentCount = len(isSuspect)
 	if report.ExtentCount == 0 {
 		return report, nil

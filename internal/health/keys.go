@@ -16,7 +16,7 @@ var (
 	masterKeyPending = defineKind("MASTER_KEY_PENDING", warning, "a new master key is not active, because nodes have not reported it or the data drives lack its cluster key",
 		"Copy the newest master-key.json to these nodes. Start or remove the nodes that are down, and the drives that do not answer.")
 	masterKeyLost = defineKind("MASTER_KEY_LOST", critical, "a recovery has given up a master key, so the objects that it encrypted are unreadable",
-		"If a copy of that master-key.json is found before another key is active, copy it to every gateway and control node. Otherwise upload the objects again.")
+		"If a copy of that master-key.json is found before another key is active, copy it to every gateway and control node. Otherwise upload again or delete what 'tristore admin damaged' lists, until it lists nothing.")
 	encryptionInactive = defineKind("ENCRYPTION_INACTIVE", warning, "the cluster has no key with which to encrypt new objects",
 		"Run 'tristore admin master-key create', back up the file, and copy it to every gateway and control node.")
 )
@@ -36,7 +36,7 @@ func (s *Snapshot) addKeyFindings(findings *findingList) {
 	}
 	pendingIDs = slices.Compact(slices.Sorted(slices.Values(pendingIDs)))
 	for _, key := range s.ListLostMasterKeys() {
-		findings.addIf(key.HolderName == "", masterKeyLost, "master key %s", key.ID)
+		findings.addIf(key.HolderName == "" && !key.Unused, masterKeyLost, "master key %s", key.ID)
 		findings.addIf(key.HolderName != "" && s.MasterKey == nil, masterKeyLost, "master key %s, of which %s has a copy", key.ID, key.HolderName)
 	}
 	for _, node := range holders {
@@ -53,7 +53,7 @@ func (s *Snapshot) ListLostMasterKeys() (lostKeys []adminapi.LostMasterKey) {
 		if !key.IsLost {
 			continue
 		}
-		lost := adminapi.LostMasterKey{ID: encryption.KeyID(key.MasterKeyId).String()}
+		lost := adminapi.LostMasterKey{ID: encryption.KeyID(key.MasterKeyId).String(), Unused: slices.Contains(s.Header.UnusedLostKeyIds, key.MasterKeyId)}
 		for _, node := range s.ListKeyHolders() {
 			if slices.Contains(s.heartbeats[node.Id].GetKeys().GetMasterKeyIds(), key.MasterKeyId) {
 				lost.HolderName = node.Name

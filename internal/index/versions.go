@@ -148,6 +148,8 @@ type VersionScan struct {
 	// NeedsHistory skips the keys that have no noncurrent version and no delete marker.
 	NeedsHistory                   bool
 	IncludesLocators, IncludesTags bool
+	// IncludesEnvelopes needs release.LostKeyScans.
+	IncludesEnvelopes bool
 }
 
 // ScanVersions returns one page of one range from cursor on, which has the scan's prefix. A page can be
@@ -156,6 +158,7 @@ func (c *Client) ScanVersions(ctx context.Context, scan VersionScan, cursor Vers
 	result, err := c.read(ctx, &indexpb.Read{
 		Kind: indexpb.Read_LIST_VERSIONS, Key: cursor.Key, BelowVersionNumber: cursor.BelowVersionNumber,
 		Prefix: scan.Prefix, Limit: uint32(scan.Limit), NeedsHistory: scan.NeedsHistory, IncludesLocators: scan.IncludesLocators, IncludesTags: scan.IncludesTags,
+		IncludesEnvelopes: scan.IncludesEnvelopes,
 	})
 	return result.GetDetails().GetVersions(), getNextCursor(result.GetDetails()), err
 }

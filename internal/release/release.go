@@ -124,6 +124,9 @@ const ExtraMirroredParity = Release050
 // Encryption adds the master key, the key ring and its archive, wrapped secrets, and the envelopes of rows.
 const Encryption = Release050
 
+// LostKeyScans adds the envelopes in a scan of versions, and the header's list of the lost master keys that no object needs.
+const LostKeyScans = Release060
+
 // BackgroundOrder adds the I/O class of moves, the margins and minimum rates in the requests of rebuilds, rebuild_deadline,
 // relayed triples, and the methods repair.FetchSum and drive.ProbeLink.
 const BackgroundOrder = Release050

@@ -55,6 +55,8 @@ type LostMasterKey struct {
 	ID string `json:"id"`
 	// HolderName is that of a node that has the key all the same, or empty.
 	HolderName string `json:"holder,omitempty"`
+	// Unused reports that the last scan for damaged objects found nothing under the key.
+	Unused bool `json:"unused,omitempty"`
 }
 
 // VersionStatus is the progress of an upgrade.

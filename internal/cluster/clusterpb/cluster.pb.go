@@ -931,8 +931,10 @@ type Header struct {
 	// The map version of the last reset of the cluster time, or zero. It needs cluster version 6.
 	TimeEpoch       uint64            `protobuf:"varint,91,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
 	QuarantineHolds []*QuarantineHold `protobuf:"bytes,170,rep,name=quarantine_holds,json=quarantineHolds,proto3" json:"quarantine_holds,omitempty"` // It needs release.QuarantineHolds.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lost master keys under which the last scan of this incarnation found nothing. It needs release.LostKeyScans.
+	UnusedLostKeyIds []uint64 `protobuf:"fixed64,190,rep,packed,name=unused_lost_key_ids,json=unusedLostKeyIds,proto3" json:"unused_lost_key_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1185,6 +1187,13 @@ func (x *Header) GetTimeEpoch() uint64 {
 func (x *Header) GetQuarantineHolds() []*QuarantineHold {
 	if x != nil {
 		return x.QuarantineHolds
+	}
+	return nil
+}
+
+func (x *Header) GetUnusedLostKeyIds() []uint64 {
+	if x != nil {
+		return x.UnusedLostKeyIds
 	}
 	return nil
 }
@@ -5674,7 +5683,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tMasterKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
-	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\x8e\f\n" +
+	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\xbe\f\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -5710,7 +5719,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11may_have_log_gaps\x18Z \x01(\bR\x0emayHaveLogGaps\x12\x1d\n" +
 	"\n" +
 	"time_epoch\x18[ \x01(\x04R\ttimeEpoch\x12L\n" +
-	"\x10quarantine_holds\x18\xaa\x01 \x03(\v2 .tristore.cluster.QuarantineHoldR\x0fquarantineHolds\"Z\n" +
+	"\x10quarantine_holds\x18\xaa\x01 \x03(\v2 .tristore.cluster.QuarantineHoldR\x0fquarantineHolds\x12.\n" +
+	"\x13unused_lost_key_ids\x18\xbe\x01 \x03(\x06R\x10unusedLostKeyIds\"Z\n" +
 	"\x0eQuarantineHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12\x1d\n" +

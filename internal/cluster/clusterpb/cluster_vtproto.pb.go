@@ -230,6 +230,11 @@ func (m *Header) CloneVT() *Header {
 		}
 		r.QuarantineHolds = tmpContainer
 	}
+	if rhs := m.UnusedLostKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnusedLostKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1922,6 +1927,15 @@ func (this *Header) EqualVT(that *Header) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.UnusedLostKeyIds) != len(that.UnusedLostKeyIds) {
+		return false
+	}
+	for i, vx := range this.UnusedLostKeyIds {
+		vy := that.UnusedLostKeyIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4368,6 +4382,17 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnusedLostKeyIds) > 0 {
+		for iNdEx := len(m.UnusedLostKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnusedLostKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusedLostKeyIds)*8))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.QuarantineHolds) > 0 {
 		for iNdEx := len(m.QuarantineHolds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8971,6 +8996,9 @@ func (m *Header) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UnusedLostKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnusedLostKeyIds)*8)) + len(m.UnusedLostKeyIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12332,6 +12360,58 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnusedLostKeyIds = append(m.UnusedLostKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnusedLostKeyIds) == 0 {
+					m.UnusedLostKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnusedLostKeyIds = append(m.UnusedLostKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedLostKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

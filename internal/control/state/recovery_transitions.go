@@ -33,6 +33,7 @@ func BeginIncarnation(header *clusterpb.Header, incarnation uint64) {
 	header.HasUnreconciledBuckets = true
 	holdDeletions(header)
 	header.CompletedErasureMs = 0
+	header.UnusedLostKeyIds = nil
 	header.CollectableEpoch = header.Epoch
 	header.Epoch++
 }

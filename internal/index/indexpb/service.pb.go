@@ -1491,6 +1491,7 @@ type Read struct {
 	NeedsHistory          bool         `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
 	IncludesLocators      bool         `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
 	IncludesTags          bool         `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
+	IncludesEnvelopes     bool         `protobuf:"varint,190,opt,name=includes_envelopes,json=includesEnvelopes,proto3" json:"includes_envelopes,omitempty"`            // Those of the parts too. It needs release.LostKeyScans.
 	KeepsKeysWhole        bool         `protobuf:"varint,25,opt,name=keeps_keys_whole,json=keepsKeysWhole,proto3" json:"keeps_keys_whole,omitempty"`                    // Only limit ends the result within a key, and not the size of its rows.
 	IncludesConfiguration bool         `protobuf:"varint,80,opt,name=includes_configuration,json=includesConfiguration,proto3" json:"includes_configuration,omitempty"` // For BUCKET_STATE.
 	OutboxQuery           *OutboxQuery `protobuf:"bytes,150,opt,name=outbox_query,json=outboxQuery,proto3" json:"outbox_query,omitempty"`                               // For OUTBOX_ROWS. PENDING_OUTBOX uses its feed_id.
@@ -1615,6 +1616,13 @@ func (x *Read) GetIncludesLocators() bool {
 func (x *Read) GetIncludesTags() bool {
 	if x != nil {
 		return x.IncludesTags
+	}
+	return false
+}
+
+func (x *Read) GetIncludesEnvelopes() bool {
+	if x != nil {
+		return x.IncludesEnvelopes
 	}
 	return false
 }
@@ -3218,7 +3226,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x120\n" +
 	"\aresults\x18\x03 \x03(\v2\x16.tristore.index.ResultR\aresults\x12I\n" +
-	"\rsync_counters\x18\x04 \x01(\v2$.tristore.replication.SyncCounterSetR\fsyncCounters\"\xfe\x06\n" +
+	"\rsync_counters\x18\x04 \x01(\v2$.tristore.replication.SyncCounterSetR\fsyncCounters\"\xae\a\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -3233,7 +3241,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x14below_version_number\x18\x15 \x01(\x04H\x00R\x12belowVersionNumber\x88\x01\x01\x12#\n" +
 	"\rneeds_history\x18\x16 \x01(\bR\fneedsHistory\x12+\n" +
 	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\x12#\n" +
-	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\x12(\n" +
+	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\x12.\n" +
+	"\x12includes_envelopes\x18\xbe\x01 \x01(\bR\x11includesEnvelopes\x12(\n" +
 	"\x10keeps_keys_whole\x18\x19 \x01(\bR\x0ekeepsKeysWhole\x125\n" +
 	"\x16includes_configuration\x18P \x01(\bR\x15includesConfiguration\x12?\n" +
 	"\foutbox_query\x18\x96\x01 \x01(\v2\x1b.tristore.index.OutboxQueryR\voutboxQuery\"\xda\x01\n" +

@@ -365,6 +365,7 @@ func (m *Read) CloneVT() *Read {
 	r.NeedsHistory = m.NeedsHistory
 	r.IncludesLocators = m.IncludesLocators
 	r.IncludesTags = m.IncludesTags
+	r.IncludesEnvelopes = m.IncludesEnvelopes
 	r.KeepsKeysWhole = m.KeepsKeysWhole
 	r.IncludesConfiguration = m.IncludesConfiguration
 	r.OutboxQuery = m.OutboxQuery.CloneVT()
@@ -1501,6 +1502,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if !this.OutboxQuery.EqualVT(that.OutboxQuery) {
+		return false
+	}
+	if this.IncludesEnvelopes != that.IncludesEnvelopes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3354,6 +3358,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesEnvelopes {
+		i--
+		if m.IncludesEnvelopes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OutboxQuery != nil {
 		size, err := m.OutboxQuery.MarshalToSizedBufferVT(dAtA[:i])
@@ -5373,6 +5389,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.OutboxQuery != nil {
 		l = m.OutboxQuery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IncludesEnvelopes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8863,6 +8882,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesEnvelopes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesEnvelopes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

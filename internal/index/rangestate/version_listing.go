@@ -151,9 +151,10 @@ func removeUnlistedFields(version *indexpb.Object, read *indexpb.Read) {
 	version.Checksum = nil
 	version.ContentType = ""
 	version.Headers = nil
-	version.Envelope = nil
 	version.UploadId = nil
-	version.Parts = nil
+	if !read.IncludesEnvelopes {
+		version.Envelope, version.Parts = nil, nil
+	}
 	if !read.IncludesTags {
 		version.Tags = nil
 	}

@@ -2,6 +2,7 @@ package encryption
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -54,5 +56,48 @@ func TestGatewayEncryptsNothingUnderALostMasterKey(t *testing.T) {
 		waitForNewestWriteKey(f, 0)
 		requireReadable(true)
 		f.RequireKeys(1, f.PutObjects(0, "after", 1), nil)
+	})
+}
+
+func TestLostMasterKeyIsReportedUntilItsObjectsAreReplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1})
+		f.WaitUntilMasterKeyActive()
+		f.RequireSuccess("PUT", "first", "content")
+		f.RequireSuccess("PUT", "second", "content")
+		f.RequireSuccess("POST", "upload?uploads", "")
+		time.Sleep(fixture.MaxLostWrites)
+		f.WriteMasterKey(nil)
+		restartWithEmptyIndexDisks(f)
+		f.RootKey = config.GenerateRootKey()
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		client.ReplacementKey = &clusterpb.AccessKey{Id: f.RootKey.AccessKey, Secret: f.RootKey.SecretKey, Owner: "root", Admin: true}
+		_, err := client.Recover(t.Context())
+		fixture.RequireNoError(t, err)
+		f.WaitUntilReady()
+		f.WriteMasterKey(encryption.GenerateMasterKey(nil))
+		time.Sleep(3 * keyReportDelay)
+
+		requireDamagedKeys := func(expected ...string) []adminapi.ObjectFault {
+			t.Helper()
+			report, err := fixture.CallAdmin(f, 0, adminapi.ListDamaged, adminapi.Empty{})
+			fixture.RequireNoError(t, err)
+			var keys []string
+			for _, fault := range report.Objects {
+				keys = append(keys, fault.Key)
+			}
+			if isReported := slices.Contains(f.ListFindingIDs(), "MASTER_KEY_LOST"); !slices.Equal(keys, expected) || isReported != (len(expected) > 0) {
+				t.Fatalf("the damaged keys are %q and MASTER_KEY_LOST is reported: %t, expected the keys %q", keys, isReported, expected)
+			}
+			return report.Objects
+		}
+		requireDamagedKeys("upload", "first", "second")
+		f.RequireSuccess("PUT", "first", "content")
+		f.RequireSuccess("DELETE", "second", "")
+		uploadID := requireDamagedKeys("upload")[0].UploadID
+		f.RequireSuccess("DELETE", "upload?uploadId="+uploadID, "")
+		requireDamagedKeys()
 	})
 }
