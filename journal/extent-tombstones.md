@@ -53,3 +53,5 @@ Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 
 - The [crash of a collector](bug-collector-crash-left-dangling-keys.md) left no tombstones until release 0.6.0.
 - The keys of a late log on a node that control does not hear are listed as dangling.
 - An output whose row and files are all gone, from drives that still answer, leaves no trace. Its objects are lost, and `recover` lists them as deleted instead of dangling.
+  A fix would record each input's outputs in its row and in the name of its tombstone, which has to fit the directory entry of a shard file. It was not built.
+  `TestRecoveryListsTheObjectsOfAVanishedOutputAsDangling` is marked as an expected failure.

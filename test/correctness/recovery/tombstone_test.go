@@ -20,9 +20,11 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 func makeFastCollectionOptions() testcluster.Options {
@@ -289,5 +291,34 @@ func TestRecoveryOfAFullClusterRemovesVersionsThatWereLocked(t *testing.T) {
 			fixture.RequireNoError(t, f.Node(0).Drives.ReplaceWithTombstone(t.Context(), drive.LocateShard(f.Node(0).Control.Map(), retainedExtentID, slot)))
 		}
 		f.RequireReportedKeys(f.CrashAndRecover(), []string{"bypassed", "ended", "held"}, []string{"retained"})
+	})
+}
+
+// The log lacks a compaction, and every file of its output is lost, so nothing shows that the input's objects were relocated.
+func TestRecoveryListsTheObjectsOfAVanishedOutputAsDangling(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the lost object is listed as deleted`})
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, makeFastCollectionOptions())
+		deleted, kept := f.PutObjects(0, "deleted", 3), f.PutObjects(0, "kept", 1)
+		inputID := f.GetExtentID(kept[0])
+		time.Sleep(fixture.MaxLostWrites)
+		f.FailRecoveryExtentWrites()
+		f.DeleteKeys(deleted)
+		f.WaitUntil(func() error {
+			if f.GetExtentID(kept[0]) == inputID {
+				return errors.New("the extent is not compacted")
+			}
+			return nil
+		})
+		outputID := f.GetExtentID(kept[0])
+		f.FreeExtentsOfFullCluster(inputID)
+		f.Crash(f.ListNodes()...)
+		removeShardFiles(f, outputID, erasure.AllSlots(12))
+		f.FailReads()
+		report := f.LoseAndRecoverMetadata(f.ListNodes()...)
+		if slices.ContainsFunc(report.DeletedKeys, func(key recovery.DanglingKey) bool { return key.Key == kept[0] }) {
+			t.Errorf("the lost object is listed as deleted, among %v", report.DeletedKeys)
+		}
 	})
 }
