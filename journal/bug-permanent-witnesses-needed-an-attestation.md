@@ -24,5 +24,5 @@ A set has primaries only if each site that answers has one. Otherwise the loss o
 `TestPermanentWitnessesNeedOneMachineWithoutAVotePerSite` and `TestPrimariesOutlastAllVotersAndBlockNoToleratedFailure`.
 
 ## Cost
-A field in the store's state, from cluster version 7. With the setting and one such machine per site, its failure adds a round trip between sites to that site's syncs until the stores replace it, and the failure of all three at once blocks the stores until one returns.
+A field in the store's state, from cluster version 7. With the setting and one such machine per site, its failure adds a round trip between sites to that site's syncs until the stores replace it. The failure of all three at once [needs a demotion](bug-three-spare-machines-stopped-service.md).
 The setting stays off by default, so the known issue of staggered crashes remains. The asynchronous witnesses cannot end it: they lag, and so prove nothing.

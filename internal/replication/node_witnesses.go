@@ -59,18 +59,47 @@ func (n *nodeWitnesses) ReportLostCounter(counter *pb.SyncCounter, nodeID uint32
 
 // SyncState implements nodewitness.Store.
 func (n *nodeWitnesses) SyncState(ctx context.Context) error {
-	h := n.host
 	written := make(chan struct{})
+	return n.submitState(ctx, logWrite{written: written}, written)
+}
+
+// SyncStateFromSyncer implements nodewitness.Store.
+func (n *nodeWitnesses) SyncStateFromSyncer(ctx context.Context) error {
+	stored := make(chan struct{})
+	if err := n.submitState(ctx, logWrite{stored: stored}, stored); err != nil {
+		return err
+	}
+	return n.host.witness.syncWithCounter()
+}
+
+// submitState queues the state and then marker, and waits until the log writer has closed done, or ctx ends.
+func (n *nodeWitnesses) submitState(ctx context.Context, marker logWrite, done <-chan struct{}) error {
+	h := n.host
 	h.inbox.postTask(func() {
 		h.witness.submitEvidence(h.witness.cloneState())
-		h.logWriter.logWrites = append(h.logWriter.logWrites, logWrite{written: written})
+		h.logWriter.logWrites = append(h.logWriter.logWrites, marker)
+		h.logWriter.hasUrgentWrite = h.logWriter.hasUrgentWrite || marker.stored != nil
 	})
 	select {
-	case <-written:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// IsWitnessedByVoters implements nodewitness.Store. A store confirms itself only once five voters agree. With one
+// uninformed voter, that takes four restored ones.
+func (n *nodeWitnesses) IsWitnessedByVoters(syncCount uint64) bool {
+	h := n.host
+	isUninformed := func(member *pb.Replica) bool {
+		p := h.peerTable.peers[member.NodeId]
+		return member.NodeId != h.nodeID && (p == nil || p.storeID != member.StoreId || p.witnessedRunID != h.identity.RunId || p.witnessedSyncCount < syncCount)
+	}
+	isWitnessed, _ := callOnLoop(h, func() (bool, error) {
+		return !slices.ContainsFunc(h.replicaTable.ordered, func(r *replica) bool { return r.may(canRespond) && r.countVoters(isUninformed) > 1 }), nil
+	})
+	return isWitnessed
 }
 
 // countVoters returns the higher number of matching voters in the two halves of r's configuration.
@@ -134,6 +163,9 @@ func (n *nodeWitnesses) confirmIfIntact() {
 	h := n.host
 	if n.hasConfirmedSelf || !h.witness.canBeProved() || !n.HasLostNoSync() || !slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasAgreeingQuorum) {
 		return
+	}
+	if n.HasStartedWithPrimaries() && !h.asyncWitnesses.IsSurveyComplete() {
+		return // The voters learn of a demotion with a lag.
 	}
 	n.hasConfirmedSelf = true
 	h.witness.evidence.isProved.Store(true)

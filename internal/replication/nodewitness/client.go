@@ -36,6 +36,10 @@ type Store interface {
 	ReportLostCounter(counter *pb.SyncCounter, nodeID uint32)
 	// SyncState returns once a state that Client.FillState has filled since the call is durable, or when ctx ends.
 	SyncState(ctx context.Context) error
+	// SyncStateFromSyncer is SyncState for a call within Client.RecordSync.
+	SyncStateFromSyncer(ctx context.Context) error
+	// IsWitnessedByVoters reports whether the voters contradict every copy of the store from before syncCount.
+	IsWitnessedByVoters(syncCount uint64) bool
 }
 
 // Config configures a Client.
@@ -77,6 +81,7 @@ type registerSet struct {
 	registers   []*register
 	// isReplaced is set once the store's next state omits the set.
 	isReplaced bool
+	demotion
 	// stopWriters ends the goroutines of the registers. It is nil until Run starts them.
 	stopWriters context.CancelFunc
 }
@@ -96,6 +101,9 @@ func newRegisterSet(description *pb.WitnessSet) *registerSet {
 }
 
 func (s *registerSet) isRecorded(syncCount uint64) bool {
+	if s.arePrimariesReleased {
+		return s.isRecordedWithoutPrimaries(syncCount)
+	}
 	return IsWriteQuorum(s.description, func(index int) bool { return s.registers[index].isRecorded(syncCount) })
 }
 
@@ -123,7 +131,7 @@ func (c *Client) FillState(state *pb.EvidenceState) {
 	state.WitnessSets, state.StopRecord = nil, c.stop.record
 	for _, set := range c.sets {
 		if !set.isReplaced {
-			state.WitnessSets = append(state.WitnessSets, set.description)
+			state.WitnessSets = append(state.WitnessSets, set.describeState())
 		}
 	}
 }
@@ -165,20 +173,28 @@ func (c *Client) RecordSync(ctx context.Context) error {
 	if hasStopRecord {
 		c.recordResumption(ctx)
 	}
-	err := c.waitForQuorums(ctx, c.config.Store.GetCounter().SyncCount, c.syncProgress, c.reportBlockingNodes)
+	syncCount := c.config.Store.GetCounter().SyncCount
+	err := c.waitForQuorums(ctx, syncCount, c.syncProgress, func(nodeIDs []uint32, elapsed time.Duration) {
+		if elapsed > primaryTimeout {
+			c.demoteSilentPrimaries(ctx, syncCount)
+		}
+		if elapsed > blockedDelay {
+			c.reportBlockingNodes(nodeIDs)
+		}
+	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasRecordedSync, c.blockingNodeIDs = err == nil, nil
 	return err
 }
 
-// waitForQuorums returns once every set has recorded syncCount. After blockedDelay it calls onBlocked, if set.
-func (c *Client) waitForQuorums(ctx context.Context, syncCount uint64, progress <-chan struct{}, onBlocked func(nodeIDs []uint32)) error {
+// waitForQuorums returns once every set has recorded syncCount. It calls onAttempt, if set, with the awaited nodes.
+func (c *Client) waitForQuorums(ctx context.Context, syncCount uint64, progress <-chan struct{}, onAttempt func(nodeIDs []uint32, elapsed time.Duration)) error {
 	startTime := time.Now()
 	for timeout, isHedged := hedgeDelay, false; ; timeout, isHedged = retryInterval, true {
 		nodeIDs := c.startWrites(syncCount, isHedged)
-		if onBlocked != nil && time.Since(startTime) > blockedDelay {
-			onBlocked(nodeIDs)
+		if onAttempt != nil {
+			onAttempt(nodeIDs, time.Since(startTime))
 		}
 		for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline); {
 			if c.isRecorded(syncCount) {

@@ -172,7 +172,7 @@ func (m *membership) probeCandidates(ctx context.Context, candidates []*clusterp
 func (m *membership) isInUse(planned *pb.WitnessSet) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(m.sets) == 1 && len(m.sets[0].registers) == len(planned.Registers) && !slices.ContainsFunc(m.sets[0].registers, func(r *register) bool {
+	return len(m.sets) == 1 && !m.sets[0].describeState().IsDemoted && len(m.sets[0].registers) == len(planned.Registers) && !slices.ContainsFunc(m.sets[0].registers, func(r *register) bool {
 		return r.isDeleted || !slices.ContainsFunc(planned.Registers, func(other *pb.WitnessRegister) bool {
 			return other.NodeId == r.NodeId && other.IsPrimary == r.IsPrimary
 		})

@@ -44,7 +44,7 @@ func IsWriteQuorum(set *pb.WitnessSet, matches func(index int) bool) bool {
 // isReadQuorum reports whether the registers of set at the matching indexes share one with every write quorum.
 func isReadQuorum(set *pb.WitnessSet, matches func(index int) bool) bool {
 	matchCount, matchingPrimaryCount, primaryCount := countMatches(set, matches)
-	return matchCount >= computeReadQuorum(set) || primaryCount > 0 && matchingPrimaryCount == primaryCount
+	return matchCount >= computeReadQuorum(set) || !set.IsDemoted && primaryCount > 0 && matchingPrimaryCount == primaryCount
 }
 
 func countMatches(set *pb.WitnessSet, matches func(index int) bool) (matchCount, matchingPrimaryCount, primaryCount int) {

@@ -320,9 +320,11 @@ func (x *PinnedWitness) GetRunId() uint64 {
 
 // WitnessSet holds registers in the memory of other machines, each of which keeps a sync counter of the store.
 type WitnessSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Registers     []*WitnessRegister     `protobuf:"bytes,1,rep,name=registers,proto3" json:"registers,omitempty"`
-	WriteQuorum   uint32                 `protobuf:"varint,2,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Registers   []*WitnessRegister     `protobuf:"bytes,1,rep,name=registers,proto3" json:"registers,omitempty"`
+	WriteQuorum uint32                 `protobuf:"varint,2,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	// The primary registers are no read quorum, because the store may have acknowledged syncs without them.
+	IsDemoted     bool `protobuf:"varint,3,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *WitnessSet) GetWriteQuorum() uint32 {
 		return x.WriteQuorum
 	}
 	return 0
+}
+
+func (x *WitnessSet) GetIsDemoted() bool {
+	if x != nil {
+		return x.IsDemoted
+	}
+	return false
 }
 
 type WitnessRegister struct {
@@ -1053,11 +1062,13 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"t\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\x93\x01\n" +
 	"\n" +
 	"WitnessSet\x12C\n" +
 	"\tregisters\x18\x01 \x03(\v2%.tristore.replication.WitnessRegisterR\tregisters\x12!\n" +
-	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\"\x85\x01\n" +
+	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\x12\x1d\n" +
+	"\n" +
+	"is_demoted\x18\x03 \x01(\bR\tisDemoted\"\x85\x01\n" +
 	"\x0fWitnessRegister\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vregister_id\x18\x02 \x01(\x06R\n" +

@@ -125,6 +125,7 @@ func (m *WitnessSet) CloneVT() *WitnessSet {
 	}
 	r := new(WitnessSet)
 	r.WriteQuorum = m.WriteQuorum
+	r.IsDemoted = m.IsDemoted
 	if rhs := m.Registers; rhs != nil {
 		tmpContainer := make([]*WitnessRegister, len(rhs))
 		for k, v := range rhs {
@@ -547,6 +548,9 @@ func (this *WitnessSet) EqualVT(that *WitnessSet) bool {
 		}
 	}
 	if this.WriteQuorum != that.WriteQuorum {
+		return false
+	}
+	if this.IsDemoted != that.IsDemoted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1169,6 +1173,16 @@ func (m *WitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDemoted {
+		i--
+		if m.IsDemoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.WriteQuorum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteQuorum))
@@ -1906,6 +1920,9 @@ func (m *WitnessSet) SizeVT() (n int) {
 	}
 	if m.WriteQuorum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteQuorum))
+	}
+	if m.IsDemoted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2890,6 +2907,26 @@ func (m *WitnessSet) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDemoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDemoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
