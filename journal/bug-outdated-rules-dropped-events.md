@@ -19,8 +19,11 @@ The delivering gateway filtered with its cached map, which follows by up to a he
 ## Fix
 Before the cached rules drop an event or clip a gap, `feed.Service.ConfirmMap` reads the end of the feed, and then refreshes the map. That map has every rule that preceded any event before this end, so one refresh covers a whole backlog.
 
+The first version waited for that refresh. A model that tested it paused control, and one unselected event then stopped the delivery: 0 of 20 events arrived, against 20 of 20 before the fix.
+After a failed refresh, the delivery now continues with the cached rules, while its stored cursor stays before the first dropped event. If the confirmed rules turn out to differ, it returns there.
+
 ## Test
-`TestAddedRuleAppliesToTheNextChange`.
+`TestAddedRuleAppliesToTheNextChange`, `TestDeliveryContinuesWithoutControlAndReturnsForARuleThatItLacked`.
 
 ## Cost
-A batch at the end of the feed with an unselected event waits for a listing and for control. While control is unavailable, such a delivery waits.
+A batch at the end of the feed with an unselected event waits for a listing and for control. While control is unavailable, such a delivery pauses for 2 s in every 12, and its lag grows. If its rules have changed meanwhile, it repeats the events of that time.

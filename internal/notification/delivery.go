@@ -1,6 +1,7 @@
 package notification
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,8 +76,7 @@ type delivery struct {
 
 	sender        sender // Nil before the first message.
 	senderVersion uint64
-	// The cached map has the rules of all events before confirmedCursor.
-	confirmedCursor feed.Cursor
+	confirmation  ruleConfirmation
 }
 
 func (d *delivery) run(ctx context.Context) error {
@@ -98,12 +98,12 @@ func (d *delivery) run(ctx context.Context) error {
 			continue
 		}
 		limit, backoff, state.Cursor = min(2*limit, maxBatchEvents), minBackoff, batch.Next
-		d.task.SetState(state)
+		d.task.SetState(deliveryState{Cursor: *cmp.Or(d.confirmation.unconfirmedCursor, &state.Cursor)})
 		d.task.AddCount("delivered", int64(len(batch.Records)))
 		if len(batch.Gaps) > 0 {
 			d.task.AddCount("gaps", 1)
 		}
-		if !batch.Watermark.IsZero() {
+		if !batch.Watermark.IsZero() && d.confirmation.unconfirmedCursor == nil {
 			d.task.SetCompleteUntil(batch.Watermark)
 		}
 	}
@@ -115,13 +115,11 @@ func (d *delivery) deliverBatch(ctx context.Context, cursor feed.Cursor, limit i
 	if errors.Is(err, feed.ErrNoFeed) { // A request to end the feed overlapped the one that stored the rules.
 		err = errors.Join(err, d.Feeds.Enable(ctx, d.bucket.Id))
 	}
-	// The cached map can lack a rule that was acknowledged before an event, so it cannot decide to drop one.
-	if err == nil && len(batch.Records) < len(batch.events) && batch.Next.Follows(d.confirmedCursor) {
-		d.confirmedCursor, err = d.Feeds.ConfirmMap(ctx, batch.Next)
-		batch.Message = d.buildFormatter().FormatEvents(batch.events)
-	}
 	if err == nil {
 		err = d.openSender()
+	}
+	if err == nil {
+		d.confirmRules(ctx, cursor, &batch)
 	}
 	if err != nil || batch.IsEmpty() {
 		return batch, err

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/notification"
 	"github.com/tristore/tristore/internal/s3/feedclient"
 	"github.com/tristore/tristore/internal/s3/sigv4"
@@ -45,7 +46,7 @@ type fixture struct {
 func runWithCluster(t *testing.T, options testcluster.Options, test func(t *testing.T, f *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options.DrivesPerNode, options.LogLevel, options.SiteRTT = 1, slog.LevelError, 20*time.Millisecond
+		options.DrivesPerNode, options.LogLevel, options.SiteRTT = max(options.DrivesPerNode, 1), slog.LevelError, 20*time.Millisecond
 		f := &fixture{Cluster: testcluster.New(t, options), t: t}
 		f.http = &http.Client{Transport: &http.Transport{DialContext: f.Dial, MaxIdleConnsPerHost: 16}}
 		t.Cleanup(f.http.CloseIdleConnections)
@@ -219,7 +220,8 @@ type receiver struct {
 
 func (f *fixture) startReceiver(name string) *receiver {
 	r, address := &receiver{name: name}, name+".test:80"
-	added, err := adminapi.AddDestination.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Destination{Name: name, WebhookURL: "http://" + address + "/events"})
+	controlIndex := slices.IndexFunc(f.Config.Nodes, func(member config.Node) bool { return member.HasRole(config.RoleControl) })
+	added, err := adminapi.AddDestination.Call(f.t.Context(), f.NewAdminClient(controlIndex), adminapi.Destination{Name: name, WebhookURL: "http://" + address + "/events"})
 	requireNoError(f.t, err)
 	listener, err := f.Network.Listen(testcluster.ClientHost, address)
 	requireNoError(f.t, err)

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/notification"
 	"github.com/tristore/tristore/internal/testcluster"
+	correctness "github.com/tristore/tristore/test/correctness/fixture"
 )
 
 const photoFilter = "<FilterRule><Name>Prefix</Name><Value>in/</Value></FilterRule><FilterRule><Name>suffix</Name><Value>.jpg</Value></FilterRule>"
@@ -194,6 +196,7 @@ func TestOnlyAShorterErasurePeriodCutsTheRetentionAsASideEffect(t *testing.T) {
 			expectedRetention, expectedError string
 		}{
 			{values: map[string]string{"quarantine_period": "10d"}, expectedError: "erasure_period to at least 864h"},
+			{values: map[string]string{"quarantine_period": "9d", "erasure_period": "27d"}, expectedError: "limit feed_retention"},
 			{values: map[string]string{"collection_interval": "6d"}, expectedError: "limit feed_retention"},
 			{values: map[string]string{"feed_retention": "20d"}, expectedError: "limit feed_retention"},
 			{values: map[string]string{"quarantine_period": "10d", "erasure_period": "36d"}, expectedRetention: "3d"},
@@ -206,5 +209,31 @@ func TestOnlyAShorterErasurePeriodCutsTheRetentionAsASideEffect(t *testing.T) {
 				t.Fatalf("step %+v gave feed_retention %q and the error %v", step, settings.Values["feed_retention"], err)
 			}
 		}
+	})
+}
+
+func TestDeliveryContinuesWithoutControlAndReturnsForARuleThatItLacked(t *testing.T) {
+	roles, controlRole := correctness.RolesWithoutControl, correctness.ControlRole
+	runWithCluster(t, correctness.MakeOptionsWithRoles(roles, roles, roles, controlRole, controlRole, controlRole), func(t *testing.T, f *fixture) {
+		r := f.startReceiver("photos")
+		f.putRules(bucketName, r.formatRule("s3:*", formatFilter("suffix", ".jpg")))
+		f.putKeys("1.jpg")
+		f.waitForDelivery(r, "ObjectCreated:Put 1.jpg")
+		for _, gatewayIndex := range f.ListNodes()[:9] { // Each allocates its extents.
+			f.NewS3Client(gatewayIndex).Put(fmt.Sprint("other", gatewayIndex), 1, 100)
+		}
+		time.Sleep(2 * time.Second)
+
+		gateways, voters := f.ListNodes()[:9], f.ListNodes()[9:]
+		f.Network.Partition(f.ListNodeIDs(gateways...), f.ListNodeIDs(voters...))
+		_, err := f.Node(voters[0]).Control.ModifyBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) { bucket.NotificationRules[0].Suffix = "g" })
+		requireNoError(t, err)
+		f.putKeys("2.png", "3.jpg")
+		time.Sleep(5 * time.Second)
+		if actual, expected := describeRecords(r.getReceived().Records), []string{"ObjectCreated:Put 1.jpg", "ObjectCreated:Put 3.jpg"}; !slices.Equal(actual, expected) {
+			t.Fatalf("without control, the receiver has %q, expected %q", actual, expected)
+		}
+		f.Network.Heal()
+		f.waitForDelivery(r, "ObjectCreated:Put 1.jpg", "ObjectCreated:Put 3.jpg", "ObjectCreated:Put 2.png")
 	})
 }
