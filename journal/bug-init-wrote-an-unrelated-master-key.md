@@ -11,9 +11,10 @@ After the loss of the administration machine, the operator restored `ca.crt` and
 
 ## Fix
 The keys of a new cluster now precede its authority. An authority without `root-key.json` is refused, with the name of the files to fetch. `init` also says when it has created a new authority for existing keys, and reads `$TRISTORE_CONFIG` like `admin`.
+The first version looked only for certificates, and a model that tested it got a new master key beside `ca.key` alone. Any certificate or private key of the cluster now counts.
 
 ## Test
-`TestRestoredAuthorityGetsNoNewKeys`, `TestInitReadsTheConfigVariableAndReportsANewAuthority`. `TestOnlyANewClusterCreatesAMasterKey` modelled an interrupted run by the former order, and now removes the authority too.
+`TestRestoredCertificateOrPrivateKeyGetsNoNewKeys`, `TestInitReadsTheConfigVariableAndReportsANewAuthority`. `TestOnlyANewClusterCreatesAMasterKey` modelled an interrupted run by the former order, and now removes the authority too.
 
 ## Cost
 None. An empty directory cannot be told from that of a new cluster, and the runbook for a lost `ca.key` says so.

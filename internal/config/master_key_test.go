@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/tristore/tristore/internal/pki"
 )
 
 func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
@@ -28,7 +26,7 @@ func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	initializeWithout("admin.crt", "ca.crt", "ca.key", "root-key.json")
+	initializeWithout("admin.crt", "admin.key", "ca.crt", "ca.key", "root-key.json")
 	if actual, err := cluster.LoadMasterKey(); err != nil || actual.ID() != expected.ID() {
 		t.Fatalf("master key %v was replaced, error %v", expected.ID(), err)
 	}
@@ -38,15 +36,17 @@ func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
 	}
 }
 
-func TestRestoredAuthorityGetsNoNewKeys(t *testing.T) {
-	cluster := &Cluster{SecurityDirectory: t.TempDir()}
-	if _, err := pki.OpenAuthority(cluster.SecurityDirectory); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := cluster.InitializeSecurity(); err == nil || !strings.Contains(err.Error(), "root-key.json is missing") {
-		t.Errorf("the error is %v, expected one that names root-key.json", err)
-	}
-	if _, err := cluster.LoadMasterKey(); !errors.Is(err, fs.ErrNotExist) || cluster.GetCreationPermit().IsValid() {
-		t.Errorf("LoadMasterKey gave error %v, expected neither a master key nor a creation permit", err)
+func TestRestoredCertificateOrPrivateKeyGetsNoNewKeys(t *testing.T) {
+	for _, name := range []string{"ca.crt", "ca.key", "admin.key", "node1.key"} {
+		cluster := &Cluster{SecurityDirectory: t.TempDir(), Nodes: []Node{{Name: "node1"}}}
+		if err := os.WriteFile(filepath.Join(cluster.SecurityDirectory, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := cluster.InitializeSecurity(); err == nil || !strings.Contains(err.Error(), "root-key.json is missing") {
+			t.Errorf("%s: the error is %v, expected one that names root-key.json", name, err)
+		}
+		if _, err := cluster.LoadMasterKey(); !errors.Is(err, fs.ErrNotExist) || cluster.GetCreationPermit().IsValid() {
+			t.Errorf("%s: LoadMasterKey gave error %v, expected neither a master key nor a creation permit", name, err)
+		}
 	}
 }

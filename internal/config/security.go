@@ -86,10 +86,10 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	return issuedNames, err
 }
 
-// writeNewClusterKeys precedes the creation of the authority, so a directory with one belongs to an existing cluster.
+// writeNewClusterKeys precedes the creation of the authority, so a directory with any certificate or private key of the cluster belongs to an existing cluster.
 // A new master key would overwrite the copies on that cluster's nodes.
 func (c *Cluster) writeNewClusterKeys() error {
-	if pki.HasCertificate(c.SecurityDirectory, pki.AuthorityName) || pki.HasCertificate(c.SecurityDirectory, pki.AdminName) {
+	if pki.HasAnyFile(c.SecurityDirectory, c.listIdentityNames()...) {
 		return fmt.Errorf("%s is missing: copy it and master-key.json from a node with the control role", c.RootKeyPath())
 	}
 	if err := c.checkInitialSettings(); err != nil {
@@ -107,6 +107,14 @@ func (c *Cluster) writeNewClusterKeys() error {
 		}
 	}
 	return c.writeInitialKeys()
+}
+
+func (c *Cluster) listIdentityNames() []string {
+	names := []string{pki.AuthorityName, pki.AdminName}
+	for _, node := range c.Nodes {
+		names = append(names, node.Name)
+	}
+	return names
 }
 
 // checkCertifiedSites refuses a file that renames a site or moves a node to another one.

@@ -20,6 +20,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +66,14 @@ func OpenAuthority(directory string) (*Authority, error) {
 func HasCertificate(directory, name string) bool {
 	certificatePath, _ := buildPaths(directory, name)
 	return !isAbsent(certificatePath)
+}
+
+// HasAnyFile reports whether directory holds the certificate or the private key of one of the identities names.
+func HasAnyFile(directory string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		certificatePath, keyPath := buildPaths(directory, name)
+		return !isAbsent(certificatePath) || !isAbsent(keyPath)
+	})
 }
 
 func isAbsent(path string) bool {
