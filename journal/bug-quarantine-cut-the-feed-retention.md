@@ -19,7 +19,7 @@ Events name deleted keys, so the retention is at most half of what `erasure_peri
 
 ## Fix
 `cluster.CheckFeedRetention` refuses a change that lowers the derived retention, or raises `feed_retention` beyond its limit, and names the `erasure_period` that would allow it.
-Only a shorter `erasure_period` may cut the retention, and that needs the certificate. A new cluster's file is compared with the defaults in the same way. `settings` shows the value in effect.
+Only a shorter `erasure_period` may cut the retention, and that needs the certificate. A model that tested the fix hid a longer quarantine behind a slightly shorter `erasure_period`, so that exception no longer applies if the minimum rises. A new cluster's file is compared with the defaults in the same way. `settings` shows the value in effect.
 
 ## Test
 `TestOnlyAShorterErasurePeriodCutsTheRetentionAsASideEffect`, `TestOnlyANewClusterRefusesSettingsThatCutTheRetentionOfFeeds`.

@@ -25,7 +25,8 @@ func ComputeFeedRetention(settings *clusterpb.Settings) time.Duration {
 func CheckFeedRetention(current, next *clusterpb.Settings) error {
 	requestedMs, retention := cmp.Or(next.FeedRetentionMs, DefaultFeedRetentionMs), ComputeFeedRetention(next)
 	isRaised := requestedMs > cmp.Or(current.FeedRetentionMs, DefaultFeedRetentionMs)
-	if retention == Duration(requestedMs) || next.ErasurePeriodMs < current.ErasurePeriodMs || !isRaised && retention >= ComputeFeedRetention(current) {
+	isCutByErasure := next.ErasurePeriodMs < current.ErasurePeriodMs && ComputeMinErasurePeriodMs(next) <= ComputeMinErasurePeriodMs(current)
+	if retention == Duration(requestedMs) || isCutByErasure || !isRaised && retention >= ComputeFeedRetention(current) {
 		return nil
 	}
 	return fmt.Errorf("with these settings, erasure_period would limit feed_retention to %v, expected %v: also set erasure_period to at least %v, or a shorter feed_retention",
