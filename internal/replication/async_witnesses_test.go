@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/replication/nodewitness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // publicationDelay suffices for a store to send its counter to each of its nine asynchronous witnesses.
@@ -102,23 +103,40 @@ func TestCopiesOfAllFilesWaitForAnAttestation(t *testing.T) {
 	}
 }
 
-// The witnesses hold counts that the present runs have not reached, as after a resumption from snapshots of the memory.
+// recordLaterCounters gives the witnesses counts that the present runs of nodeIDs have not reached, as after a resumption
+// from snapshots of their memory.
+func (w *asyncWitnesses) recordLaterCounters(c *testCluster, nodeIDs []uint32) {
+	for _, nodeID := range nodeIDs {
+		set, list := c.Host(nodeID).GetSyncCounters().CloneVT(), &pb.SyncCounterList{}
+		requireNoError(c.t, list.UnmarshalVT(set.Counters))
+		list.Counters = list.Counters[:1]
+		list.Counters[0].SyncCount += 1000
+		set.Sequence += 1000
+		set.Counters, _ = list.MarshalVT()
+		for _, table := range w.tables {
+			table.RecordCounters(set)
+		}
+	}
+}
+
+func TestResumedVotersServeNoReadBeforeTheirNextPublication(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the resumed voters served a read`})
+	witnesses := newAsyncWitnesses()
+	runCluster(t, clusterOptions{nodeCount: 18, configure: witnesses.configure}, func(t *testing.T, c *testCluster) {
+		c.put("key", "old")
+		witnesses.recordLaterCounters(c, c.ListNodeIDs()[:replicationtest.VoterCount])
+		if _, err := readKey(t.Context(), c.Host(c.FindLeader(rootGroupID)), rootGroupID, "key"); err == nil {
+			t.Fatal("the resumed voters served a read, although running nodes have later counters of them")
+		}
+	})
+}
+
 func TestVotersThatLackCountersOfTheirOwnRunsAreContradicted(t *testing.T) {
 	for name, test := range map[string]struct{ resumedCount, expectedCount int }{"minority": {4, 0}, "majority": {5, 5}} {
 		t.Run(name, func(t *testing.T) {
 			witnesses := newAsyncWitnesses()
 			runCluster(t, clusterOptions{nodeCount: 18, configure: witnesses.configure}, func(t *testing.T, c *testCluster) {
-				for _, nodeID := range c.ListNodeIDs()[:test.resumedCount] {
-					set, list := c.Host(nodeID).GetSyncCounters().CloneVT(), &pb.SyncCounterList{}
-					requireNoError(t, list.UnmarshalVT(set.Counters))
-					list.Counters = list.Counters[:1]
-					list.Counters[0].SyncCount += 1000
-					set.Sequence += 1000
-					set.Counters, _ = list.MarshalVT()
-					for _, table := range witnesses.tables {
-						table.RecordCounters(set)
-					}
-				}
+				witnesses.recordLaterCounters(c, c.ListNodeIDs()[:test.resumedCount])
 				time.Sleep(evidenceDelay)
 				contradictedCount := 0
 				for _, nodeID := range c.ListNodeIDs() {
