@@ -3,6 +3,7 @@ package objects
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,7 +122,7 @@ func TestFullSiteDoesNotStopPuts(t *testing.T) {
 	})
 }
 
-// setObjectCapacity gives each drive byteCount bytes besides its recovery extents, which would soon fill so small a drive.
+// setObjectCapacity gives each drive byteCount bytes besides its recovery extents and witness files, which would soon fill so small a drive.
 func (f *fixture) setObjectCapacity(byteCount int64) {
 	for _, nodeIndex := range f.ListNodes() {
 		filesystem := f.Disks(nodeIndex).Drives[0]
@@ -132,7 +133,7 @@ func (f *fixture) setObjectCapacity(byteCount int64) {
 
 func countDriveBytes(filesystem *drivefs.Memory) (recoveryBytes, otherBytes int64) {
 	for _, file := range filesystem.ListFiles() {
-		if harness.IsRecoveryFile(file.Name) {
+		if harness.IsRecoveryFile(file.Name) || strings.HasPrefix(file.Name, "witness.") {
 			recoveryBytes += file.Size
 		} else {
 			otherBytes += file.Size
