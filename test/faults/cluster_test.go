@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/s3client"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/node"
@@ -60,10 +62,10 @@ type testCluster struct {
 
 // startCluster starts 3 sites of 4 nodes with 3 drives each, or more for a wide code. The exit of a node that the test did not stop fails the test.
 func startCluster(t *testing.T, settings map[string]string) *testCluster {
-	return startClusterWithExecutable(t, settings, executable)
+	return startClusterWithExecutable(t, settings, executable, true)
 }
 
-func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeExecutable string) *testCluster {
+func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeExecutable string, hasMasterKey bool) *testCluster {
 	if !fixture.UsesProcesses {
 		t.Skip("needs -tags processes")
 	}
@@ -72,6 +74,11 @@ func startClusterWithExecutable(t *testing.T, settings map[string]string, nodeEx
 	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	c.requireSuccess(err)
 	t.Cleanup(c.removeDirectory)
+	if !hasMasterKey { // A directory that has a root key gets no master key.
+		file := &config.Cluster{SecurityDirectory: filepath.Join(c.directory, "security"), Development: new(config.Development)}
+		_, err = file.InitializeSecurity()
+		c.requireSuccess(errors.Join(err, os.Remove(file.MasterKeyPath())))
+	}
 	basePort, release, err := harness.ReservePorts(firstPort)
 	c.requireSuccess(err)
 	t.Cleanup(release)

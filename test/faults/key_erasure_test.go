@@ -150,9 +150,9 @@ func TestErasureByKeyLeavesNothingToTheMasterKey(t *testing.T) {
 	c.requirePhotos(versions)
 }
 
-// The previous release writes photos in clear text, which are then repacked beside encrypted ones.
+// Without a master key, the previous release writes photos in clear text, which are then repacked beside encrypted ones.
 func TestUpgradedClusterErasesClearTextAndEncryptedPhotos(t *testing.T) {
-	c, linkPath := startPreviousRelease(t, newErasureSettings())
+	c, linkPath := startPreviousRelease(t, newErasureSettings(), false)
 	versions := map[string]history.Version{}
 	erasedKeys := c.putPhotos(versions, 0, 200)
 	c.replaceExecutable(linkPath, executable)

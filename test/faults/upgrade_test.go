@@ -42,7 +42,7 @@ func (c *testCluster) checkClusterVersion(expected release.Version) error {
 }
 
 // startPreviousRelease returns a cluster whose nodes run the symbolic link at linkPath.
-func startPreviousRelease(t *testing.T, settings map[string]string) (c *testCluster, linkPath string) {
+func startPreviousRelease(t *testing.T, settings map[string]string, hasMasterKey bool) (c *testCluster, linkPath string) {
 	if *previousExecutable == "" {
 		t.Skip("needs -faults.previous-executable; scripts/run-long-tests builds one")
 	}
@@ -50,14 +50,13 @@ func startPreviousRelease(t *testing.T, settings map[string]string) (c *testClus
 	if err := os.Symlink(*previousExecutable, linkPath); err != nil {
 		t.Fatal(err)
 	}
-	c = startClusterWithExecutable(t, settings, linkPath)
-	c.requireSuccess(os.Remove(c.Config.MasterKeyPath())) // The harness has written it, and the previous release would not.
+	c = startClusterWithExecutable(t, settings, linkPath, hasMasterKey)
 	return c, linkPath
 }
 
 // The previous release creates the cluster. It is upgraded with a held version, rolled back, and upgraded again.
 func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
-	c, linkPath := startPreviousRelease(t, newScheduleSettings())
+	c, linkPath := startPreviousRelease(t, newScheduleSettings(), true)
 	newestVersion := release.SupportedVersions().Newest
 	c.waitUntil(recoveryTimeout, func() error { return c.checkClusterVersion(newestVersion - 1) })
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"hold_cluster_version": "true"}})
@@ -70,10 +69,8 @@ func TestUpgradeFromPreviousReleaseUnderLoad(t *testing.T) {
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"hold_cluster_version": "false"}})
 	c.waitUntil(recoveryTimeout, func() error { return c.checkClusterVersion(newestVersion) })
 	time.Sleep(5 * time.Second)
-	for _, operation := range []string{"create", "rotate"} {
-		c.runAdminCommand("master-key", operation)
-		c.waitForMasterKey()
-		time.Sleep(5 * time.Second)
-	}
+	c.runAdminCommand("master-key", "rotate")
+	c.waitForMasterKey()
+	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
 }
