@@ -11,12 +11,12 @@ Their repacked copies were intact, and the release let the collector delete them
 
 ## Cause
 
-The restored control has rows of extents that were deleted since. Repair starts as soon as control does, finds no file, marks every slot as missing, and leaves empty files.
+The restored control has rows of extents that were deleted since. Repair starts as soon as control does, finds no file, and marks every slot as missing.
 The recovery examines the files later, and ignored the absence of a file in a missing slot, because that is expected. With all slots missing nothing was absent, so the extent counted as intact, and its keys were neither relocated nor listed.
 
 ## Fix
 
-The files decide, whatever the row says. An extent that lacks files, and that the remaining ones cannot decode, is always searched for copies; an empty file counts as absent.
+The files decide, whatever the row says. An extent that lacks files, and that the remaining ones cannot decode, is always searched for copies; an empty file counts as absent, which no test covers.
 The check of quarantined extents also reads the missing slots.
 The first fix still counted a missing slot as a holder beside a remaining file, because its former drive may have it. An inventory's marks look the same, so that exception is gone too.
 The listing includes the former drives that answer, and no row is removed without tombstones.

@@ -209,7 +209,7 @@ func (c *Client) listShardHolders(
 		defer mutex.Unlock()
 		listed = listed.Union(slots)
 		for _, file := range files {
-			if file.BlockCount > 0 { // A rebuild without sources leaves an empty file.
+			if file.BlockCount > 0 { // A crash, or a write that found no space, can leave an empty file.
 				holders[file.ExtentID] = holders[file.ExtentID].With(file.Slot)
 			}
 		}
