@@ -44,6 +44,13 @@ A copy of a key onto itself still has no check: it stores no bytes, and its obje
 `TestPrepareCommitCountsDamageInAnOpenExtentAndLeavesIt`, `TestPrepareCommitAsksTheDrivesWhileControlIsSilent`, `TestCompletionRewritesARecentPartThatIsDamaged`, `TestCompletionRewritesAPartWithMissingSlots`,
 `TestSlowPutRewritesADamagedRecord` and `TestDamagedOpenExtentIsRepairedBeforeItsWriterSealsIt`
 
+The fix changed two existing tests, and a second reader found that both changes had lost coverage:
+
+- `TestSlotsAreIntactUncertainOrLost` was deleted with the function that it tested, and nothing covered its replaced slots. `TestReplacedSlotsOfAnOpenExtentAreNotIntact`, `TestRebuildingSlotsAreIntactInALaterExtent`
+  and `TestRebuiltSlotsAreIntactInASealedExtent` now do, on simulated drives. They passed without a change to the code.
+- `TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped` moved from cluster version 5 to 6. The writer used to count a slot that it had skipped only after the stripe from its own memory.
+  That now takes the acknowledged prefix in the row, which version 5 does not store, so there the slot counts as lost and the record is written again. The test now asserts the result at both versions.
+
 ## Cost
 
 - A completion of recent parts loses its [single round trip](completion-latency.md). With 70 ms between sites it takes 151 to 163 ms beside control's leader and 232 to 248 ms elsewhere, like one of older parts. `TestCompletionTakesFewRoundTrips` had required 105 ms.

@@ -576,27 +576,30 @@ func TestPrepareCommitAsksTheDrivesWhileControlIsSilent(t *testing.T) {
 }
 
 func TestPrepareCommitCountsDamageInASlotThatALaterStripeSkipped(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.updateHeader(func(header *clusterpb.Header) {
-			header.ClusterVersion, header.Settings.ExtentMaxAgeMs = uint32(release.SkippedShards), 4000
+	// Before SkippedShards, the row has no acknowledged prefix, so the skipped slot counts as lost.
+	for version, expected := range map[release.Version]error{release.Release040: extent.ErrUnavailable, release.SkippedShards: nil} {
+		runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+			f.updateHeader(func(header *clusterpb.Header) {
+				header.ClusterVersion, header.Settings.ExtentMaxAgeMs = uint32(version), 4000
+			})
+			writer := f.startWriter(writerConfig{})
+			upload := writer.NewUpload()
+			record, err := f.startWrite(upload, 1000)()
+			extenttest.RequireNoError(t, err)
+			extentID := record.Locator.ExtentId
+			time.Sleep(time.Second)
+			f.Nodes[7].Stop()
+			f.writeRecords(writer, 1000)
+			time.Sleep(10 * time.Second)
+			extenttest.RequireEqual(t, "missing slots", f.getRow(extentID).MissingSlots(), erasure.SlotSetOf(7))
+			f.table.ReportDamage(extentID, erasure.SlotSetOf(0))
+			_, err = upload.PrepareCommit(t.Context())
+			extenttest.RequireError(t, err, expected)
+			f.table.ReportDamage(extentID, erasure.SlotSetOf(7))
+			_, err = upload.PrepareCommit(t.Context())
+			extenttest.RequireError(t, err, extent.ErrUnavailable)
 		})
-		writer := f.startWriter(writerConfig{})
-		upload := writer.NewUpload()
-		record, err := f.startWrite(upload, 1000)()
-		extenttest.RequireNoError(t, err)
-		extentID := record.Locator.ExtentId
-		time.Sleep(time.Second)
-		f.Nodes[7].Stop()
-		f.writeRecords(writer, 1000)
-		time.Sleep(10 * time.Second)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(extentID).MissingSlots(), erasure.SlotSetOf(7))
-		f.table.ReportDamage(extentID, erasure.SlotSetOf(0))
-		_, err = upload.PrepareCommit(t.Context())
-		extenttest.RequireNoError(t, err)
-		f.table.ReportDamage(extentID, erasure.SlotSetOf(7))
-		_, err = upload.PrepareCommit(t.Context())
-		extenttest.RequireError(t, err, extent.ErrUnavailable)
-	})
+	}
 }
 
 func TestPrepareCommitCountsRecordedDamageAfterARepair(t *testing.T) {
