@@ -16,10 +16,12 @@ The drives verified the stripes under one timeout of 2 s, and the stripes that t
 
 Every stripe is verified, each with its own timeout. A drive that exceeds it is not asked again in that request, and a request that ends early fails. A completion starts over once control answers again.
 
+Another model then paused the gateway for 3 s during the verification. That one timeout marked every remote drive as silent, and the damaged part got 200 again. A drive now counts as silent only after two timeouts in a row.
+
 ## Test
 
 `TestEveryStripeIsVerifiedWithoutControl`. No test covers the return of control during a verification.
 
 ## Cost
 
-Without control, a completion takes as long as the drives need to read all of its shards, 16 stripes at a time. A drive that does not answer within 2 s still counts as the map shows it.
+Without control, a completion takes as long as the drives need to read all of its shards, 16 stripes at a time. A drive that does not answer in two attempts of 2 s still counts as the map shows it.

@@ -76,6 +76,17 @@ func TestEveryStripeIsVerifiedWithoutControl(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "weak stripes", len(weak), 1)
 
+		// One stall outlasts the timeout of the first stripes.
+		stalls := map[uint32]time.Duration{}
+		for _, node := range f.Nodes {
+			stalls[node.ID] = 2100 * time.Millisecond
+		}
+		f.setLatency(stalls)
+		time.AfterFunc(100*time.Millisecond, func() { f.setLatency(delays) })
+		weak, err = durability.FindWeakStripes(t.Context(), f.Source.Map(), f.Client, candidates)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "weak stripes after a stall", len(weak), 1)
+
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err = durability.FindWeakStripes(ctx, f.Source.Map(), f.Client, candidates)

@@ -20,13 +20,15 @@ const (
 	probeTimeout = 5 * time.Second
 	// verificationTimeout bounds the search for damage in one stripe.
 	verificationTimeout = 2 * time.Second
+	// verificationAttemptCount keeps one pause of this process, however long, from making every drive count as silent.
+	verificationAttemptCount = 2
 )
 
 // verifier asks the online drives of clusterMap.
 type verifier struct {
 	clusterMap *cluster.Map
 	drives     *drive.Client
-	// silentDriveIDs has the drives that have exceeded verificationTimeout, so that only one stripe waits for each.
+	// silentDriveIDs has the drives that have exceeded verificationTimeout in each attempt, so that only one stripe waits for each.
 	silentDriveIDs sync.Map
 }
 
@@ -37,12 +39,17 @@ func (v *verifier) verifyStripe(ctx context.Context, stripe Stripe, slots erasur
 		_, isSilent := v.silentDriveIDs.Load(driveID)
 		return isSilent
 	}))
-	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
-	defer cancel()
-	if valid, invalid = v.verifyBlocks(ctx, stripe, slots, stripe.Blocks); ctx.Err() != nil {
-		for slot := range slots.Subtract(valid.Union(invalid)).All() {
-			v.silentDriveIDs.Store(group.DriveIds[slot], nil)
+	for range verificationAttemptCount {
+		attemptContext, cancel := context.WithTimeout(ctx, verificationTimeout)
+		valid, invalid = v.verifyBlocks(attemptContext, stripe, slots, stripe.Blocks)
+		hasTimedOut := attemptContext.Err() != nil
+		cancel()
+		if !hasTimedOut {
+			return valid, invalid
 		}
+	}
+	for slot := range slots.Subtract(valid.Union(invalid)).All() {
+		v.silentDriveIDs.Store(group.DriveIds[slot], nil)
 	}
 	return valid, invalid
 }
