@@ -30,6 +30,7 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/replicator"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -71,12 +72,16 @@ type interceptor func(w http.ResponseWriter, r *http.Request, next http.Handler)
 
 func (f *fixture) setInterceptor(intercept interceptor) { f.interceptor.Store(&intercept) }
 
-func runWithCluster(t *testing.T, test func(*fixture)) {
+func runWithCluster(t *testing.T, test func(*fixture)) { runWithEnvironment(t, nil, test) }
+
+func runWithEnvironment(t *testing.T, modifyEnvironment func(int, *node.Environment), test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, ctx: t.Context()}
 		t.Cleanup(func() { time.Sleep(time.Second) }) // An HTTP transport finishes a dial after its request has ended.
-		f.Cluster = testcluster.New(t, testcluster.Options{NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError, ModifyConfig: limitGateways})
+		f.Cluster = testcluster.New(t, testcluster.Options{
+			NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError, ModifyConfig: limitGateways, ModifyEnvironment: modifyEnvironment,
+		})
 		f.http = &http.Client{Transport: &http.Transport{DialContext: f.Dial, DisableCompression: true}}
 		t.Cleanup(f.http.CloseIdleConnections)
 		f.client = s3.New(s3.Options{

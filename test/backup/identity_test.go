@@ -18,7 +18,9 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // startVersionedReplication returns once the replication follows the feed.
@@ -116,6 +118,26 @@ func TestBackupOfFormerReleaseIsRestoredAndVerified(t *testing.T) {
 			f.t.Errorf("the verification counted %v, expected new copies only of the keys late and /photo", job.Counts)
 		}
 		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2"}, "/photo": {"3"}, "late": {"original", "edited", "original"}})
+	})
+}
+
+func TestExplicitOriginsWaitForTheirClusterVersion(t *testing.T) {
+	limitVersion := func(_ int, environment *node.Environment) {
+		environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.ExplicitOrigins - 1}
+	}
+	runWithEnvironment(t, limitVersion, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.putObject(source, "a//b", "1")
+		f.putWithHeader(source, "key", "1", http.Header{"Cache-Control": {"no-store"}})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
+		if keys := f.listTargetKeys("", ""); len(keys) != 1 || len(strings.Fields(header.Get("X-Amz-Meta-Tristore-Origin"))) != 6 || header.Get("X-Amz-Meta-Tristore-Headers") != "" {
+			f.t.Errorf("the target has the keys %q and the header %v, expected one copy in the format of release 0.5.0", keys, header)
+		}
+		// Such a gateway stores no header for a restoration, which uses metadata as at any other service.
+		if report := f.restoreInto(f.restore()); report.PresentVersions != 1 || report.Conflicts != 0 {
+			f.t.Errorf("the second restoration reported %+v, expected a present version", report)
+		}
 	})
 }
 
