@@ -15,9 +15,11 @@ Values with such white space are signed as a gateway verifies them. For a copy o
 
 At first only unusual values were packed. The property test then showed a target that drops `Content-Language`: a verification cannot repair the copy of a version that the source has deleted. Setting the signer for a single request had no effect, because the SDK binds it when the client is created.
 
+A model that tested the fix on real processes found a regression: MinIO counts the prefix of each name toward the limit, so some packed copies were refused for good. The count now includes it, and a refused copy is sent again unpacked.
+
 ## Test
 
-`TestHeadersAndPartsSurviveForeignTarget` failed before the fix.
+`TestPackedHeadersExceedNoLimitOfTarget` has the regression. `TestHeadersAndPartsSurviveForeignTarget` failed before the fix.
 
 ## Cost
 

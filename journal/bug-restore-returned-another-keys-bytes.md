@@ -27,10 +27,12 @@ An origin has a digest of its key. A key that the target cannot keep apart gets 
 - A verification lists each key that it has copied first, and so finds any other normalization. Until then, a restore skips the misplaced copy and exits with 1.
 - A misplaced copy of release 0.5.0 has no digest. A restore recognizes it once a verification has written the alias of the key with the slash. Before that, nothing in the backup tells the two keys apart.
 
+The first form remembered for good that a name was a directory. A model that tested the fix on real processes emptied one, stored an object under its name, and lost all 20 later keys below it. A listing now counts only for the keys that the source had before it.
+
 ## Test
 
-`TestKeysThatTargetTakesForPathsAreRestored`, `TestCopyUnderAnotherKeyFailsRestorationUntilVerification` and `TestBackupOfFormerReleaseIsRestoredAndVerified` failed before the fix.
+`TestObjectInPlaceOfFormerDirectoryHidesNoKey` has that case. `TestKeysThatTargetTakesForPathsAreRestored`, `TestCopyUnderAnotherKeyFailsRestorationUntilVerification` and `TestBackupOfFormerReleaseIsRestoredAndVerified` failed before the fix.
 
 ## Cost
 
-20 more bytes of metadata with the digest of the headers, and a second listing for each comparison of a key. At MinIO, a new key takes one more listing, and the first key of a directory up to two more for each level; [the measurements](backup-invariants.md#measurements) have the rate. A key of more than 620 bytes has no alias, and is listed as failed if it needs one. Release 0.5.0 would restore an alias under its encoded name.
+20 more bytes of metadata with the digest of the headers, and a second listing for each comparison of a key. At MinIO, a new key takes one more listing, a batch one for each of its directories, and the first key of a directory one more; [the measurements](backup-invariants.md#measurements) have the rate. A key of more than 620 bytes has no alias, and is listed as failed if it needs one. Release 0.5.0 would restore an alias under its encoded name.

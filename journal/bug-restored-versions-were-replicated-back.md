@@ -11,13 +11,15 @@ The replication took a restored version for a new one, so the backup got it as i
 ## Fix
 
 A version that names a copy at this target is matched with that copy, which also cancels the pending deletion of the original. With replicated version deletions, a record names the restored version, so that its deletion removes the copy.
-The versions of several source buckets follow each other in the order of their first copies. The order of their IDs was wrong for a restore into an older bucket.
+The versions of several source buckets interleave as their copies arrived, and a verification copies the current version again if another source has written after it. The order of their IDs was wrong for a restore into an older bucket.
 
 The first form of the fix trusted the header alone. An undelete repeats a row with its headers above later versions, so a match must also keep the order of the copies. That was found by reading.
 
+A model that tested the fix on real processes found two more faults. Whole sources were ordered by their first copies, so after a failover and a failback the second source's version stayed current. And every restored noncurrent version passed for a restore in progress, so the deletion of its successor exposed an old delete marker at the target.
+
 ## Test
 
-`TestRestoredVersionsAreNotSentBack` and `TestRestoredBucketReusesItsBackup` failed before the fix. `TestUndeletedRestoredVersionGetsItsOwnCopy` covers the repetition.
+`TestReturnedSourceHasTheCurrentVersions` and `TestRollbackOfRestoredVersionExposesNoOldMarker` have those two. `TestRestoredVersionsAreNotSentBack` and `TestRestoredBucketReusesItsBackup` failed before the fix. `TestUndeletedRestoredVersionGetsItsOwnCopy` covers the repetition.
 
 ## Cost
 

@@ -113,23 +113,24 @@ func (h *backupHistory) getBestCopy(identity versionIdentity) *remoteVersion {
 	return nil
 }
 
-// sortBestCopies returns one copy of each source version, oldest first. If the target has had several sources, they follow each other.
+// sortBestCopies returns one copy of each source version, oldest first. No origin orders the versions of two source buckets.
+// A version follows those of other buckets whose copies arrived before its own, and before those of all newer ones of its bucket.
 func (h *backupHistory) sortBestCopies() (sorted []*remoteVersion) {
-	sourceIndexes := map[uint64]int{}
+	positions := map[*remoteVersion]int{}
 	for _, version := range slices.Backward(h.listVersions()) {
-		if !h.isCopy(version) {
-			continue
-		}
-		if _, isKnown := sourceIndexes[version.origin.bucketID]; !isKnown {
-			sourceIndexes[version.origin.bucketID] = len(sourceIndexes)
-		}
-		if h.getBestCopy(version.origin.versionIdentity) == version {
-			sorted = append(sorted, version)
+		if h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version {
+			sorted, positions[version] = append(sorted, version), len(sorted)
 		}
 	}
 	slices.SortStableFunc(sorted, func(a, b *remoteVersion) int {
-		return cmp.Or(cmp.Compare(sourceIndexes[a.origin.bucketID], sourceIndexes[b.origin.bucketID]), compareOrigins(a.origin, b.origin))
+		return cmp.Or(cmp.Compare(a.origin.bucketID, b.origin.bucketID), compareOrigins(a.origin, b.origin))
 	})
+	for index := len(sorted) - 2; index >= 0; index-- {
+		if older, newer := sorted[index], sorted[index+1]; older.origin.bucketID == newer.origin.bucketID {
+			positions[older] = min(positions[older], positions[newer])
+		}
+	}
+	slices.SortStableFunc(sorted, func(a, b *remoteVersion) int { return cmp.Compare(positions[a], positions[b]) })
 	return sorted
 }
 

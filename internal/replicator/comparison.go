@@ -264,7 +264,7 @@ func (c *comparison) addCopy(ctx context.Context, entry object.ListEntry, mustPa
 		return c.backup.isCopy(version) && !isNullVersionID(version.versionID)
 	})
 	if c.name == entry.Key {
-		if err := c.checkName(ctx, entry.Key, isNew); err != nil {
+		if err := c.checkName(ctx, c.work, isNew); err != nil {
 			return err
 		}
 	} else if len(c.backup.aliased) == 0 {

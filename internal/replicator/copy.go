@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -119,18 +120,24 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 	default:
 		source.keyDigest, source.headerDigest, source.readMs, source.revision = "", "", 0, 0
 	}
-	header := encodeHeaders(stored, &source, request.mustPack)
-	if storageClass := w.findRule(entry.Key, version.Metadata.Tags).StorageClass; storageClass != "" {
-		header.Set("X-Amz-Storage-Class", storageClass)
-	}
-	u := &upload{key: request.name, etag: entry.ETag, header: header, tags: encodeTags(version.Metadata.Tags), ifAbsent: current == nil || current.isDeleteMarker}
+	u := &upload{key: request.name, etag: entry.ETag, tags: encodeTags(version.Metadata.Tags), ifAbsent: current == nil || current.isDeleteMarker}
 	if !u.ifAbsent {
 		u.ifMatch = current.etag
 	}
 	u.sendContent = func(ctx context.Context, partNumber int, send sendFunc) error {
 		return w.sendSource(ctx, version, partNumber, send)
 	}
-	created, err := w.target.putVersion(ctx, u)
+	put := func(header http.Header) (*remoteVersion, error) {
+		if storageClass := w.findRule(entry.Key, version.Metadata.Tags).StorageClass; storageClass != "" {
+			header.Set("X-Amz-Storage-Class", storageClass)
+		}
+		u.header = header
+		return w.target.putVersion(ctx, u)
+	}
+	created, err := put(encodeHeaders(stored, &source, request.mustPack))
+	if getRemoteError(err).status == http.StatusBadRequest && !isNameRefused(err) && u.header.Get(packedHeader) != stored.Get(packedHeader) { // The target may have a lower limit.
+		created, err = put(addOrigin(stored, &source))
+	}
 	if err != nil {
 		return nil, nil, w.skipVanished(err)
 	}

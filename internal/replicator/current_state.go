@@ -25,8 +25,8 @@ func (c *comparison) correctCurrentState(ctx context.Context) error {
 // correctCurrentVersion copies entry again if something else is current at the target, so it needs no right to delete.
 func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.ListEntry) error {
 	best, current := c.findCopy(entry), c.backup.getCurrent()
-	if from, isRestored := c.restoredFrom[entry.VersionID]; best == nil || isRestored && !from.isCurrent && !c.work.isUndeleted && !c.work.verifies {
-		return nil // The restoration has yet to add a later version or the delete marker.
+	if best == nil || c.isBeingRestored(entry) {
+		return nil
 	}
 	if current.isDeleteMarker || !c.backup.isCopy(current) {
 		// With a replication in each direction, the target has clients of its own.
@@ -42,12 +42,23 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	}
 	// A newer version that the source has deleted stays current until a deleter removes it.
 	sorted := c.backup.sortBestCopies()
-	isOutdated := identity != best.origin.versionIdentity && (c.isListed[identity] || slices.Index(sorted, c.backup.getBestCopy(identity)) < slices.Index(sorted, best))
+	position := slices.Index(sorted, best)
+	isOutdated := identity != best.origin.versionIdentity && (c.isListed[identity] || slices.Index(sorted, c.backup.getBestCopy(identity)) < position) ||
+		slices.ContainsFunc(sorted[position+1:], func(later *remoteVersion) bool { // Another source has written the key.
+			return later.origin.bucketID != c.bucket.Id && later.origin.bucketID != best.origin.bucketID
+		})
 	decisive, _ := c.backup.findDecisiveCopy()
 	if isOutdated || !current.isDurable() || c.backup.isDeleted() || c.backup.hasRecord(formatDeletedRecord(decisive)) {
 		return c.addCopy(ctx, entry, false)
 	}
 	return nil
+}
+
+// isBeingRestored reports whether a restoration may have yet to add a later version or the delete marker above entry.
+func (c *comparison) isBeingRestored(entry object.ListEntry) bool {
+	from, isRestored := c.restoredFrom[entry.VersionID]
+	return isRestored && !from.isCurrent && !c.work.isUndeleted && !c.work.verifies &&
+		!slices.ContainsFunc(c.work.deletions, func(due dueDeletion) bool { return !due.eventTime.Before(entry.Modified) })
 }
 
 // isMarkerDue reports whether a deletion of the key has followed its newest copy, and has stood for the delay.

@@ -171,7 +171,7 @@ func (d *deleter) applyDueDeletions() error {
 
 func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.Time) dueDeletion {
 	isStanding := pending.undoTime.IsZero()
-	due := dueDeletion{removesMarkers: isStanding && (pending.deletesVersion || pending.Kind == feed.Deleted && w.destination.ReplicatesVersionDeletions)}
+	due := dueDeletion{eventTime: pending.Time, removesMarkers: isStanding && (pending.deletesVersion || pending.Kind == feed.Deleted && w.destination.ReplicatesVersionDeletions)}
 	// A request was possible only if the deletion became due before the task started, and before it was cancelled.
 	mayBeSentUntil := func(end time.Time) bool {
 		return pending.retryTime.IsZero() && !d.resumeTime.IsZero() && w.hasStoodForDelay(pending.Time, d.resumeTime) && w.hasStoodForDelay(pending.Time, end)

@@ -76,22 +76,25 @@ func areAllHeaders(header http.Header, condition func(name, value string) bool) 
 	return true
 }
 
+// countUserMetadataBytes includes the prefix of each name, as MinIO does. Amazon S3 and a gateway omit it.
 func countUserMetadataBytes(header http.Header) (byteCount int) {
 	for name := range header {
-		if suffix, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix); isUserMetadata {
-			byteCount += len(suffix) + len(header.Get(name))
+		if strings.HasPrefix(name, userMetadataPrefix) {
+			byteCount += len(name) + len(header.Get(name))
 		}
 	}
 	return byteCount
 }
 
+// addOrigin changes and returns header.
+func addOrigin(header http.Header, source *origin) http.Header {
+	header.Set(originHeader, strings.Join(append([]string{source.String()}, header[originHeader]...), ","))
+	return header
+}
+
 // encodeHeaders returns the headers of a copy. mustPack means that the target has altered those of an earlier copy.
 func encodeHeaders(stored http.Header, source *origin, mustPack bool) http.Header {
-	addOrigin := func(header http.Header) http.Header {
-		header.Set(originHeader, strings.Join(append([]string{source.String()}, header[originHeader]...), ","))
-		return header
-	}
-	native := addOrigin(stored.Clone())
+	native := addOrigin(stored.Clone(), source)
 	if !source.isExplicit() || !mustPack && areAllHeaders(stored, isPreserved) {
 		return native
 	}
@@ -101,7 +104,7 @@ func encodeHeaders(stored http.Header, source *origin, mustPack bool) http.Heade
 	})
 	packed.Set("Content-Type", cmp.Or(packed.Get("Content-Type"), defaultContentType))
 	packed.Set(packedHeader, base64.RawURLEncoding.EncodeToString([]byte(serializeHeaders(stored))))
-	if countUserMetadataBytes(addOrigin(packed)) <= maxUserMetadataBytes {
+	if countUserMetadataBytes(addOrigin(packed, source)) <= maxUserMetadataBytes {
 		return packed
 	}
 	maps.DeleteFunc(packed, func(name string, _ []string) bool {
@@ -127,7 +130,7 @@ func (v *remoteVersion) decodeHeaders() (_ http.Header, isExact bool) {
 	}
 	if !v.origin.isExplicit() {
 		// Without a digest, only the kind of endpoint or an excess of the limit tells the target's encoding from a client's.
-		if v.header.Get("Server") == "AmazonS3" || countUserMetadataBytes(native) > maxUserMetadataBytes {
+		if v.header.Get("Server") == "AmazonS3" || countUserMetadataBytes(native)-len(native)*len(userMetadataPrefix) > maxUserMetadataBytes {
 			return decodeWords(native), true
 		}
 		return native, true

@@ -22,6 +22,7 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tristore/tristore/internal/object"
 )
@@ -45,8 +46,9 @@ type RemoteBucket struct {
 	// lacksConditions means that the endpoint has answered a conditional write with 501, and accepted it without its condition.
 	lacksConditions atomic.Bool
 	traits          atomic.Pointer[endpointTraits]
-	// directories has names below which the endpoint has listed keys.
-	directories cache[bool]
+	// directoryTimes has the start of the last listing that had keys below each name.
+	directoryTimes    cache[time.Time]
+	directoryListings singleflight.Group
 	// knownCopies has results of readHeader, without the header, by version ID and key.
 	knownCopies cache[*remoteVersion]
 }

@@ -126,13 +126,14 @@ func (s *scheduler) close() {
 
 // submit starts works, and returns at once.
 func (s *scheduler) submit(works []*keyWork) *batch {
-	b := &batch{done: make(chan struct{}), pendingCount: len(works)}
+	b, submitTime := &batch{done: make(chan struct{}), pendingCount: len(works)}, time.Now()
 	if len(works) == 0 {
 		close(b.done)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, work := range works {
+		work.submitTime = submitTime
 		waiting := s.active[work.key]
 		if waiting == nil {
 			waiting = &submission{}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tristore/tristore/internal/destination"
 	"github.com/tristore/tristore/internal/jobs"
@@ -38,6 +39,8 @@ func (r *replication) writesExplicitOrigins() bool {
 // keyWork is what the events or the scan require of a key. The zero value copies the versions that are newer than the target's current one.
 type keyWork struct {
 	key string
+	// submitTime follows the events or the listing that have named the key.
+	submitTime time.Time
 	// comparesAll compares both histories.
 	comparesAll bool
 	// verifies implies comparesAll. It checks the headers and the tags of every version, and the bytes of a sample or, with comparesBytes, of all.
@@ -74,7 +77,7 @@ type keyMemory struct {
 	repairCounts      map[versionIdentity]int
 }
 
-// addRequirements keeps the memory of w, and drops the listings of other unless w is new.
+// addRequirements keeps the memory of w, and drops its listings.
 func (w *keyWork) addRequirements(other *keyWork) {
 	w.comparesAll = w.comparesAll || other.comparesAll
 	w.verifies = w.verifies || other.verifies
@@ -88,7 +91,9 @@ func (w *keyWork) addRequirements(other *keyWork) {
 		maps.Copy(w.retaggedIDs, other.retaggedIDs)
 	}
 	w.deletions = append(w.deletions, other.deletions...)
-	w.listed = nil
+	if w.listed = nil; other.submitTime.After(w.submitTime) {
+		w.submitTime = other.submitTime
+	}
 }
 
 // histories has the versions of one key in both buckets.
@@ -150,7 +155,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 		return false, err
 	}
 	mayBeNew := (!hasSecond || second.Key != work.key) && !w.target.lacksConditions.Load()
-	if err := w.checkName(ctx, work.key, mayBeNew); err != nil {
+	if err := w.checkName(ctx, work, mayBeNew); err != nil {
 		return false, err
 	}
 	if mayBeNew {

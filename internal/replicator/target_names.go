@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -32,8 +33,9 @@ func isIrregularKey(key string) bool {
 	return strings.Contains(key, `\`) || isReservedName(key)
 }
 
-// checkName returns an error for which isNameRefused holds if the copies of key need its alias. isNew means that the target lists no copy of key.
-func (w *worker) checkName(ctx context.Context, key string, isNew bool) error {
+// checkName returns an error for which isNameRefused holds if the copies of a key need its alias. isNew means that the target lists none.
+func (w *worker) checkName(ctx context.Context, work *keyWork, isNew bool) error {
+	key := work.key
 	if !w.writesExplicitOrigins() {
 		return nil
 	}
@@ -48,7 +50,7 @@ func (w *worker) checkName(ctx context.Context, key string, isNew bool) error {
 	if !w.traits.hidesNestedKeys {
 		return nil
 	}
-	isNested, err := w.hasObjectAbove(ctx, key)
+	isNested, err := w.hasObjectAbove(ctx, key, work.submitTime)
 	if err == nil && !isNested && isNew {
 		isNested, err = w.hasKeysBelow(ctx, key)
 	}
@@ -75,19 +77,18 @@ func (b *RemoteBucket) probeName(ctx context.Context, key string) error {
 }
 
 // hasObjectAbove reports whether an object would hide key: one whose name is a directory of key, and that the target has or is about to get.
-// A directory that has listed keys at the target stays one, because hasKeysBelow gives an object of that name an alias.
-func (w *worker) hasObjectAbove(ctx context.Context, key string) (bool, error) {
+// A directory that the target has listed since the source had key stays one, because hasKeysBelow then gives an object of that name an alias.
+func (w *worker) hasObjectAbove(ctx context.Context, key string, presentTime time.Time) (bool, error) {
 	for index := range len(key) {
 		name := key[:index]
-		if key[index] != '/' || name == "" || w.target.directories.get(name) {
+		if key[index] != '/' || name == "" {
 			continue
 		}
-		firstKey, err := w.target.listVersions(name+"/", "", 1).peekKey(ctx)
+		isDirectory, err := w.target.isDirectory(ctx, name, presentTime)
 		if err != nil {
 			return false, err
 		}
-		if firstKey != "" {
-			w.target.directories.set(name, true)
+		if isDirectory {
 			continue
 		}
 		for _, peekKey := range []func(context.Context) (string, error){w.listSource(name, "", 1).peekKey, w.target.listVersions(name, "", 1).peekKey} {
@@ -97,6 +98,24 @@ func (w *worker) hasObjectAbove(ctx context.Context, key string) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// isDirectory reports whether a listing that began at since or later has had keys below name. Concurrent calls share their listings.
+func (b *RemoteBucket) isDirectory(ctx context.Context, name string, since time.Time) (bool, error) {
+	for b.directoryTimes.get(name).Before(since) {
+		hasKeys, err, _ := b.directoryListings.Do(name, func() (any, error) {
+			startTime := time.Now()
+			firstKey, err := b.listVersions(name+"/", "", 1).peekKey(ctx)
+			if firstKey != "" {
+				b.directoryTimes.set(name, startTime)
+			}
+			return firstKey != "", err
+		})
+		if err != nil || !hasKeys.(bool) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // hasKeysBelow reports whether key would hide keys that the target has or is about to get.

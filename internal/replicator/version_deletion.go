@@ -13,6 +13,7 @@ import (
 
 // dueDeletion is what the feed proves about one deletion.
 type dueDeletion struct {
+	eventTime time.Time
 	// versionID is that of the version which the event has permanently deleted, if such deletions are replicated.
 	versionID string
 	// isProved means that the deletion of versionID has stood for the delay.

@@ -23,6 +23,7 @@ type foreignTarget struct {
 	// treatsKeysAsPaths drops leading slashes, refuses "//", "." and "..", and does not list a/b while a exists.
 	treatsKeysAsPaths bool
 	// isStrict refuses Unicode white space in a header, a listing's marker without its prefix, and the download of an empty part.
+	// It counts the prefix of each name toward the limit of user metadata.
 	isStrict          bool
 	ignoresConditions bool
 
@@ -74,9 +75,18 @@ func (t foreignTarget) serve(f *fixture, w http.ResponseWriter, r *http.Request,
 	hasUnicodeSpace := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(r.Header))...), func(value string) bool {
 		return strings.ContainsFunc(value, func(r rune) bool { return r > unicode.MaxASCII && unicode.IsSpace(r) })
 	})
+	metadataBytes := 0
+	for name := range r.Header {
+		if strings.HasPrefix(name, "X-Amz-Meta-") {
+			metadataBytes += len(name) + len(r.Header.Get(name))
+		}
+	}
 	switch {
 	case t.treatsKeysAsPaths && regexp.MustCompile(`//|(^|/)\.\.?(/|$)`).MatchString(key+query.Get("prefix")):
 		writeError(w, http.StatusBadRequest, "XMinioInvalidObjectName")
+		return
+	case t.isStrict && metadataBytes > 2048:
+		writeError(w, http.StatusBadRequest, "MetadataTooLarge")
 		return
 	case t.isStrict && hasUnicodeSpace:
 		writeError(w, http.StatusForbidden, "SignatureDoesNotMatch")

@@ -285,6 +285,41 @@ func TestHeadersAndPartsSurviveForeignTarget(t *testing.T) {
 	})
 }
 
+func TestPackedHeadersExceedNoLimitOfTarget(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{isStrict: true})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for valueBytes := 10; valueBytes < 50; valueBytes += 3 {
+			header := http.Header{"Cache-Control": {"no-store"}}
+			for index := range 20 {
+				header.Set(fmt.Sprint("X-Amz-Meta-Field", index), strings.Repeat("x", valueBytes))
+			}
+			f.putWithHeader(source, fmt.Sprint(valueBytes), "content", header)
+		}
+		f.expectNoFailure()
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestObjectInPlaceOfFormerDirectoryHidesNoKey(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		keys := strings.Split("d/0 d/1 d/2 d/3 d/4 d/5 d/6 d/7", " ")
+		for range 2 {
+			f.putKeys(keys, "old")
+			time.Sleep(3 * time.Second)
+		}
+		f.deleteAllVersions(source)
+		f.deleteAllVersions(target)
+		f.putObject(source, "d", "object")
+		time.Sleep(3 * time.Second)
+		f.putKeys(keys, "new")
+		f.expectNoFailure()
+		f.expectEqualToSource(f.restore())
+	})
+}
+
 func TestMultipartKeyThatXMLCannotCarryIsRestored(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		const key = "control\x01"

@@ -118,6 +118,49 @@ func TestRestoredBucketReusesItsBackup(t *testing.T) {
 	})
 }
 
+func TestRollbackOfRestoredVersionExposesNoOldMarker(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, true, withMarkers)
+		f.putObject(source, "key", "1")
+		time.Sleep(3 * time.Second)
+		f.deleteObject(source, "key", nil)
+		f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		f.putObject(source, "key", "2")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		f.moveReplication(source, bucket)
+		f.deleteObject(bucket, "key", require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: new("key")}))(f).VersionId)
+		f.waitForJob("deletions", "the deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] == 1 })
+		time.Sleep(time.Second)
+		f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
+	})
+}
+
+// moveReplication returns once the new source has a recovery point.
+func (f *fixture) moveReplication(formerBucket, bucket string) {
+	require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: &formerBucket}))(f)
+	require(0, f.putReplication(bucket, buildReplication(withMarkers)))(f)
+	time.Sleep(3 * time.Second)
+	f.waitForRecoveryPoint()
+}
+
+func TestReturnedSourceHasTheCurrentVersions(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		keys := []string{"written again", "unchanged"}
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putKeys(keys, "first")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		for _, key := range keys {
+			f.putObject(bucket, key, "failover")
+		}
+		f.moveReplication(source, bucket)
+		f.putObject(source, keys[0], "failback")
+		f.moveReplication(bucket, source)
+		f.expectContents(f.restore(), map[string][]string{keys[0]: {"first", "failover", "failback"}, keys[1]: {"failover", "first"}})
+	})
+}
+
 func TestUndeletedRestoredVersionGetsItsOwnCopy(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.startVersionedReplication(0, false, withoutMarkers)
