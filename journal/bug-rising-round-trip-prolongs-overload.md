@@ -16,4 +16,5 @@ The latency filter of a gateway does not raise its constant part within 10 s of 
 
 ## Test
 
-`TestOverloadEndsAlthoughTheRoundTripHasRisen` is expected to fail. A burst on links that are all slow also [costs three or four elections](raft-overload.md#limits), which no test shows.
+`TestOverloadEndsAlthoughTheRoundTripHasRisen` is expected to fail. Its mark allows a pass: in one run of 20, the slow links caused no refusal at all, although PUTs took up to 25 s. That is probably another bug, and was not traced.
+A burst on links that are all slow also [costs three or four elections](raft-overload.md#limits), which no test shows.
