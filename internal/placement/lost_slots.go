@@ -102,3 +102,29 @@ func (l *Layout) newRebuildLimit(group *Group, slot int) func(*driveState) bool 
 		return drive.rebuildCount < driveLimit && machineCounts[drive.machine] < machineLimit
 	}
 }
+
+// ReserveSpace counts slots as used space of the drives that ReplaceSlotForRebuild would choose, so later choices leave
+// it free. The slots keep their drives. It returns, by site, the number of slots for which no drive has space.
+func (l *Layout) ReserveSpace(slots []SlotID, computeReserve func(capacityBytes uint64) uint64) (unplacedCounts [SiteCount]int) {
+	sourceIDs, usedBytes := make([]uint64, len(slots)), map[*driveState]uint64{}
+	for index, id := range slots {
+		sourceIDs[index] = l.groups[id.Group].Drives[id.Slot]
+		if source := l.drives[sourceIDs[index]]; source != nil && usedBytes[source] == 0 {
+			usedBytes[source] = source.UsedBytes
+		}
+		driveID, err := l.ReplaceSlotForRebuild(id.Group, id.Slot, computeReserve)
+		if err != nil {
+			unplacedCounts[id.Slot%SiteCount]++
+			continue
+		}
+		destination := l.drives[driveID]
+		usedBytes[destination] = destination.UsedBytes + computeReserve(destination.CapacityBytes)
+	}
+	for index, id := range slots {
+		l.assignSlot(l.groups[id.Group], id.Slot, sourceIDs[index])
+	}
+	for drive, byteCount := range usedBytes {
+		drive.UsedBytes = byteCount
+	}
+	return unplacedCounts
+}

@@ -26,8 +26,9 @@ func CountPausableGroups(m *cluster.Map) int {
 	return max(1, m.CountIngestGroups()/4)
 }
 
-// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, exceed max_concurrent_moves or would delay an urgent
-// rebuild, starts moves that unblock rebuilds, drain drives or balance them, and creates groups once no move is left.
+// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, exceed max_concurrent_moves, would delay an urgent
+// rebuild or would take the space of a rebuild or a drain, starts moves that unblock rebuilds, drain drives or balance them,
+// and creates groups once no move is left.
 // Existing data is spread over added drives first, so that new groups do not concentrate on those drives.
 // Without a site, slots move inside the other two, and no group is created.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
@@ -40,11 +41,14 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	maxMoveCount := int(o.Map.Settings().MaxConcurrentMoves)
 	limitedGroups := o.listLimitedMoves()
 	excessGroups := limitedGroups[min(maxMoveCount, len(limitedGroups)):]
+	blockedSlots := o.listBlockedRebuilds()
+	waiting := o.listWaitingSlots(blockedSlots)
+	obstructingMoves := o.findObstructingMoves(&waiting, random)
 	for _, group := range o.Map.Groups {
 		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {
 			moveCount++
-			if !o.canContinueMove(group) || hasUrgentRebuild && o.isMoveOptional(group) || slices.Contains(excessGroups, group) {
+			if !o.canContinueMove(group) || hasUrgentRebuild && o.isMoveOptional(group) || slices.Contains(excessGroups, group) || obstructingMoves[group.Id] {
 				move = nil
 			}
 		}
@@ -59,21 +63,24 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 			changed = append(changed, next)
 		}
 	}
-	blockedSlots := o.listBlockedRebuilds()
 	if len(changed) > 0 || !hasAllSites && !lacksOneSite && len(blockedSlots) == 0 || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
-	layout := BuildLayout(o, func(uint32) bool { return true }, random)
-	layout.HasChurn = hasChurn
+	buildMoveLayout := func(o *Observation) *placement.Layout {
+		layout := BuildLayout(o, func(uint32) bool { return true }, random)
+		layout.HasChurn = hasChurn
+		waiting.reserveSpace(layout, priorityLost)
+		return layout
+	}
+	layout := buildMoveLayout(o)
 	limit := CountPausableGroups(o.Map) - moveCount
 	moves := planRebuildMoves(layout, blockedSlots, limit)
 	if len(moves) == 0 && (hasAllSites || lacksOneSite && len(blockedSlots) == 0) {
 		stopped, stoppedLayout := o.withMaintenanceNodesDown(), layout
 		if stopped != o {
-			stoppedLayout = BuildLayout(stopped, func(uint32) bool { return true }, random)
-			stoppedLayout.HasChurn = hasChurn
+			stoppedLayout = buildMoveLayout(stopped)
 		}
-		moves = stopped.planMoves(stoppedLayout, outage, min(limit, maxMoveCount-len(limitedGroups)))
+		moves = stopped.planMoves(stoppedLayout, &waiting, outage, min(limit, maxMoveCount-len(limitedGroups)))
 	}
 	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
@@ -164,8 +171,8 @@ func (o *Observation) withMaintenanceNodesDown() *Observation {
 }
 
 // planMoves returns at most limit moves: those of draining drives if there are any, otherwise those
-// that balance the drives. No slot of an absent site moves.
-func (o *Observation) planMoves(layout *placement.Layout, outage cluster.Outage, limit int) []placement.Move {
+// that balance the drives and leave space for the waiting slots. No slot of an absent site moves.
+func (o *Observation) planMoves(layout *placement.Layout, waiting *waitingSlots, outage cluster.Outage, limit int) []placement.Move {
 	var moves []placement.Move
 	for _, group := range listByID(o.Map.Groups) {
 		if len(moves) >= limit {
@@ -185,6 +192,8 @@ func (o *Observation) planMoves(layout *placement.Layout, outage cluster.Outage,
 	if len(moves) > 0 || o.Map.HasUrgentRebuild() {
 		return moves
 	}
+	waiting.reserveSpace(layout, priorityDrain)
+	waiting.reserveSpace(layout, priorityOffline)
 	if site, isActive := outage.GetSite(); isActive {
 		layout.ExcludeSite(site)
 	}

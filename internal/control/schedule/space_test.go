@@ -68,9 +68,7 @@ func TestExtentsThatOmitASiteNeedNoSpaceThere(t *testing.T) {
 	})
 	t.Run("drain", func(t *testing.T) {
 		m := newFullModel(t)
-		draining := m.Map.Drives[driveID].CloneVT()
-		draining.State = clusterpb.Drive_DRAINING
-		m.apply(&clusterpb.MapUpdate{Drives: []*clusterpb.Drive{draining}})
+		m.drainDrive(driveID)
 		changed := PlanGrowth(m.Observation, m.random)
 		if len(changed) == 0 || changed[0].DriveIds[changed[0].Move.Slot] != driveID {
 			t.Fatalf("the changed groups are %v, expected a move from the draining drive", changed)
