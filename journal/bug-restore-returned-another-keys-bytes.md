@@ -28,10 +28,11 @@ An origin has a digest of its key. A key that the target cannot keep apart gets 
 - A misplaced copy of release 0.5.0 has no digest. A restore recognizes it once a verification has written the alias of the key with the slash. Before that, nothing in the backup tells the two keys apart.
 
 The first form remembered for good that a name was a directory. A model that tested the fix on real processes emptied one, stored an object under its name, and lost all 20 later keys below it. A listing now counts only for the keys that the source had before it.
+It also found that an object `data/` of release 0.5.0 passed for proof that `data` is a directory. The listing now starts after it, and a verification checks the name of a key that it can list too.
 
 ## Test
 
-`TestObjectInPlaceOfFormerDirectoryHidesNoKey` has that case. `TestKeysThatTargetTakesForPathsAreRestored`, `TestCopyUnderAnotherKeyFailsRestorationUntilVerification` and `TestBackupOfFormerReleaseIsRestoredAndVerified` failed before the fix.
+`TestObjectInPlaceOfFormerDirectoryHidesNoKey` and `TestDirectoryObjectOfFormerReleaseHidesNoKey` have those cases. `TestKeysThatTargetTakesForPathsAreRestored`, `TestCopyUnderAnotherKeyFailsRestorationUntilVerification` and `TestBackupOfFormerReleaseIsRestoredAndVerified` failed before the fix.
 
 ## Cost
 

@@ -14,10 +14,11 @@ The sample is a hash of the scan and the version, and includes the first key of 
 A copy is damaged after three errors that an overload cannot explain, or twelve others. A new copy is read back, and a version gets at most two in a row.
 Repairing only the sample would leave 99 of 100 copies unreadable, so one corrupt copy makes every task compare all bytes. That count is stored before the repair.
 The verification compares the source's headers with those that a restore would write.
+A model that tested the fix found that a multipart copy with the right bytes in other parts still passed, although no restore could use it. The verification now reads parts with the code of the restore.
 
 ## Test
 
-`TestUnreadableSampleMakesVerificationRepairEveryCopy`, `TestVerificationFailsWhileNoCopyCanBeRead` and `TestVerificationComparesHeadersAndArchivedSizes` failed before the fix.
+`TestVerificationRepairsCopyWithOtherParts`, `TestUnreadableSampleMakesVerificationRepairEveryCopy`, `TestVerificationFailsWhileNoCopyCanBeRead` and `TestVerificationComparesHeadersAndArchivedSizes` failed before the fix.
 
 ## Cost
 

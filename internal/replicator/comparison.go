@@ -68,6 +68,12 @@ func (c *comparison) run(ctx context.Context) error {
 	if c.backup.isDeleted() {
 		c.work.deletedAfter = c.backup.getNewestCopy().origin
 	}
+	// A hidden key can still be listed under its whole name, but not for a restoration.
+	if c.work.verifies && c.name == c.work.key && len(c.source) > 0 {
+		if err := c.checkName(ctx, c.work, false); err != nil {
+			return err
+		}
+	}
 	c.indexDeletions()
 	c.doubtResumedDeletions()
 	if err := c.recordDoubtfulMarker(ctx); err != nil {

@@ -405,3 +405,20 @@ func (b *RemoteBucket) readContent(ctx context.Context, version *remoteVersion, 
 	}
 	return err
 }
+
+// copyPart writes one part of a copy to output, or all of it if partNumber is zero. It returns errWrongETag if the copy lacks the part.
+func (b *RemoteBucket) copyPart(ctx context.Context, copied *remoteVersion, partNumber int, output io.Writer) (size int64, err error) {
+	err = b.readContent(ctx, copied, partNumber, func(body io.Reader, _ int64) (err error) {
+		size, err = io.Copy(output, body)
+		return err
+	})
+	response := getRemoteError(err)
+	if response.status != http.StatusRequestedRangeNotSatisfiable && !strings.HasPrefix(response.code, "InvalidPart") {
+		return size, err
+	}
+	// MinIO takes a part for a byte range, and an empty one for an invalid range. The caller checks the ETag.
+	if _, partCount := parseETag(copied.origin.etag); partNumber == partCount && response.status == http.StatusRequestedRangeNotSatisfiable {
+		return 0, nil
+	}
+	return 0, errWrongETag
+}

@@ -145,10 +145,11 @@ func retryRestoreStep(ctx context.Context, step func() error) error {
 	var backoff jobs.Backoff
 	for attempt, refusalCount := 1, 0; ; attempt++ {
 		err := cmp.Or(ctx.Err(), step())
-		if isRefusal(err) && !isConflict(err) && getRemoteError(err).status != http.StatusRequestTimeout || errors.Is(err, errWrongETag) || errors.Is(err, errUnusableName) {
+		if isRefusal(err) && !isConflict(err) && getRemoteError(err).status != http.StatusRequestTimeout || errors.Is(err, errWrongETag) || errors.Is(err, errUnusableName) ||
+			errors.Is(err, errRepeatedStep) {
 			refusalCount++
 		}
-		if err == nil || attempt == maxRestoreAttempts || refusalCount == maxRefusedAttempts || isRestoreConflict(err) || !backoff.Wait(ctx) {
+		if err == nil || attempt == maxRestoreAttempts || refusalCount == maxRefusedAttempts || isRestoreConflict(err) && !errors.Is(err, errRepeatedStep) || !backoff.Wait(ctx) {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -15,6 +14,8 @@ import (
 
 var (
 	errOtherHistory = conflictError{errors.New("the destination has a write of this key that no restore of this backup has made, so nothing was added")}
+	// errRepeatedStep is retried, because a concurrent run withdraws such a version. An undelete does not.
+	errRepeatedStep = conflictError{errors.New("the current version in the destination repeats an older restored one, so nothing was added")}
 	errLacksOlder   = errors.New("the destination has later versions of this key and lacks older ones, which cannot be inserted below them")
 	errAlteredCopy  = errors.New("the backup has altered the headers of a version, which was restored with those that are left")
 )
@@ -70,7 +71,7 @@ func (k *keyRestoration) run(ctx context.Context) error {
 	if presentCount < k.nextStep {
 		k.versionErr = fmt.Errorf("%w; delete its versions there, and restore it again", errLacksOlder)
 	}
-	for index := k.nextStep; index < len(k.steps); index++ {
+	for index := k.nextStep; index < len(k.steps); index = max(index+1, k.nextStep) { // Another run may be ahead.
 		if err := k.restoreStep(ctx, index); err != nil {
 			return err
 		}
@@ -172,18 +173,30 @@ func (k *keyRestoration) listPresent(ctx context.Context) ([]*remoteVersion, err
 	return present, err
 }
 
-// matchPresent sets top and nextStep, if present has only steps in their order. Only a restoration may have omitted some.
-func (k *keyRestoration) matchPresent(present []*remoteVersion) error {
-	nextStep := 0
-	for _, version := range slices.Backward(present) {
+// findNextStep fails unless present has only steps in their order. It ignores a duplicate that a concurrent run has yet to withdraw, unless
+// that hides a later step.
+func (k *keyRestoration) findNextStep(present []*remoteVersion) (nextStep int, err error) {
+	for position, version := range slices.Backward(present) {
 		index, isKnown := k.stepsByID[version.versionID]
 		if version.isDeleteMarker {
 			index, isKnown = nextStep, nextStep < len(k.steps) && k.steps[nextStep].isDeleteMarker
 		}
-		if !isKnown || index < nextStep {
-			return errOtherHistory
+		switch {
+		case !isKnown || index < nextStep && k.Destination.traits.Load().bucketID == 0: // A client's copy keeps the user metadata.
+			return 0, errOtherHistory
+		case position == 0 && index < nextStep-1:
+			err = errRepeatedStep
 		}
-		nextStep = index + 1
+		nextStep = max(nextStep, index+1)
+	}
+	return nextStep, err
+}
+
+// matchPresent sets top and nextStep. Only a restoration may have omitted steps.
+func (k *keyRestoration) matchPresent(present []*remoteVersion) error {
+	nextStep, err := k.findNextStep(present)
+	if err != nil {
+		return err
 	}
 	if nextStep > len(present) && k.hasOriginals {
 		return conflictError{errLacksOlder}
@@ -290,7 +303,7 @@ func (w *stepWrite) attempt(ctx context.Context) (err error) {
 		newest = append(newest, version)
 	}
 	// MinIO does not list a key below the name of an object.
-	if len(newest) == 0 && w.Destination.traits.Load().hidesNestedKeys || len(newest) > 0 && newest[0].versionID == created.versionID && w.followsTop(newest, 0) {
+	if len(newest) == 0 && w.Destination.traits.Load().hidesNestedKeys || len(newest) > 0 && newest[0].versionID == created.versionID && w.followsTop(newest) {
 		w.top, w.nextStep = created, w.index+1
 		return nil
 	}
@@ -300,11 +313,19 @@ func (w *stepWrite) attempt(ctx context.Context) (err error) {
 	return errOtherHistory
 }
 
-func (w *stepWrite) followsTop(present []*remoteVersion, position int) bool {
-	if position+1 == len(present) {
+// followsTop reports whether the first of newest is directly above top.
+func (w *stepWrite) followsTop(newest []*remoteVersion) bool {
+	if len(newest) == 1 {
 		return w.top == nil
 	}
-	return w.top != nil && present[position+1].versionID == w.top.versionID
+	return w.top != nil && newest[1].versionID == w.top.versionID
+}
+
+// isMisplaced reports whether the step's version may not stay above the versions below. A version that stays in its order is
+// never withdrawn, so a concurrent run can build on it.
+func (w *stepWrite) isMisplaced(below []*remoteVersion) bool {
+	nextStep, err := w.findNextStep(below)
+	return errors.Is(err, errOtherHistory) || nextStep < w.nextStep || nextStep > w.index
 }
 
 // resolve finds out what an attempt has written, and deletes that version again if it supersedes a write that came between.
@@ -320,7 +341,7 @@ func (w *stepWrite) resolve(ctx context.Context) error {
 		index, isKnown := w.stepsByID[version.versionID]
 		return isKnown && index == w.index
 	})
-	if position >= 0 && !w.followsTop(present, position) && !isNullVersionID(present[position].versionID) {
+	if position >= 0 && w.isMisplaced(present[position+1:]) && !isNullVersionID(present[position].versionID) {
 		if err := w.Destination.deleteVersion(ctx, present[position]); err != nil {
 			return fmt.Errorf("version %s supersedes a client's write, and must be deleted: %w", present[position].versionID, err)
 		}
@@ -362,13 +383,8 @@ func (r *Restoration) sendPart(ctx context.Context, version *remoteVersion, part
 		return err
 	}
 	hash := md5.New()
-	var size int64
-	err = r.Backup.readContent(ctx, version, partNumber, func(body io.Reader, _ int64) (err error) {
-		size, err = io.Copy(io.MultiWriter(file, hash), body)
-		return err
-	})
-	// MinIO takes a part for a byte range, and an empty one for an invalid range. The ETag confirms that it is empty.
-	if _, partCount := parseETag(version.origin.etag); err != nil && (partNumber < partCount || getRemoteError(err).status != http.StatusRequestedRangeNotSatisfiable) {
+	size, err := r.Backup.copyPart(ctx, version, partNumber, io.MultiWriter(file, hash))
+	if err != nil {
 		return err
 	}
 	return send(io.NewSectionReader(file, 0, size), size, hash.Sum(nil))

@@ -105,7 +105,7 @@ func (b *RemoteBucket) isDirectory(ctx context.Context, name string, since time.
 	for b.directoryTimes.get(name).Before(since) {
 		hasKeys, err, _ := b.directoryListings.Do(name, func() (any, error) {
 			startTime := time.Now()
-			firstKey, err := b.listVersions(name+"/", "", 1).peekKey(ctx)
+			firstKey, err := b.listVersions(name+"/", name+"/", 1).peekKey(ctx) // The object name+"/" is listed even if it is no directory.
 			if firstKey != "" {
 				b.directoryTimes.set(name, startTime)
 			}

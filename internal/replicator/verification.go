@@ -3,6 +3,7 @@ package replicator
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -75,11 +76,10 @@ func (c *comparison) compareBytes(ctx context.Context, version *object.Object, c
 	hadComparedBytes := c.work.comparesBytes
 	c.work.comparesBytes = true // It stays set unless the bytes are right.
 	sourceHash, targetHash := sha256.New(), sha256.New()
-	err = c.target.readContent(ctx, copied, 0, func(body io.Reader, _ int64) error {
-		_, err := io.Copy(targetHash, body)
-		return err
-	})
+	err = c.target.readAsRestored(ctx, copied, targetHash)
 	switch response := getRemoteError(err); {
+	case errors.Is(err, errWrongETag):
+		return "the parts of the copy do not give the ETag of the version", nil
 	case response.code == "InvalidObjectState" && copied.hasOtherETag():
 		return "the archived copy has another ETag", nil
 	case response.code == "InvalidObjectState":
@@ -109,6 +109,27 @@ func (c *comparison) compareBytes(ctx context.Context, version *object.Object, c
 	}
 	c.work.comparesBytes = hadComparedBytes
 	return "", nil
+}
+
+// readAsRestored reads a multipart version by its parts, as a restoration must. It returns errWrongETag if those differ.
+func (b *RemoteBucket) readAsRestored(ctx context.Context, copied *remoteVersion, output io.Writer) error {
+	expectedDigest, partCount := parseETag(copied.origin.etag)
+	if partCount == 0 {
+		_, err := b.copyPart(ctx, copied, 0, output)
+		return err
+	}
+	digests := md5.New()
+	for partNumber := 1; partNumber <= partCount; partNumber++ {
+		hash := md5.New()
+		if _, err := b.copyPart(ctx, copied, partNumber, io.MultiWriter(output, hash)); err != nil {
+			return err
+		}
+		digests.Write(hash.Sum(nil))
+	}
+	if !bytes.Equal(digests.Sum(nil), expectedDigest) {
+		return errWrongETag
+	}
+	return nil
 }
 
 // repairBytes stores the count of corrupt copies before it removes the evidence. That count makes a scan compare all bytes.

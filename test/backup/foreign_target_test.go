@@ -137,6 +137,7 @@ func (t foreignTarget) serve(f *fixture, w http.ResponseWriter, r *http.Request,
 var listedEntryPattern = regexp.MustCompile(`<(?:Version|DeleteMarker)><Key>(.*?)</Key>.*?</(?:Version|DeleteMarker)>`)
 
 // hideNestedKeys removes the keys that have an object as a directory below the one in which the listing starts, or as that one.
+// With an object that ends in "/" beside it, such a key is still listed under its whole name.
 func hideNestedKeys(listing *http.Request, page []byte, next http.Handler, signer *sigv4.Signer) []byte {
 	request := listing.Clone(listing.Context())
 	request.URL.RawQuery = "encoding-type=url&versions="
@@ -153,11 +154,13 @@ func hideNestedKeys(listing *http.Request, page []byte, next http.Handler, signe
 	for _, entry := range listedEntryPattern.FindAll(response.Body.Bytes(), -1) {
 		exists[decodeKey(entry)] = true
 	}
-	start := max(strings.LastIndex(listing.URL.Query().Get("prefix"), "/"), 0)
+	prefix := listing.URL.Query().Get("prefix")
+	start := max(strings.LastIndex(prefix, "/"), 0)
 	return listedEntryPattern.ReplaceAllFunc(page, func(entry []byte) []byte {
 		key := decodeKey(entry)
 		for index := start; index < len(key); index++ {
-			if key[index] == '/' && exists[key[:index]] {
+			isNamed := index == start && exists[key[:index+1]] && (key == key[:index+1] || key == prefix)
+			if key[index] == '/' && exists[key[:index]] && !isNamed {
 				return nil
 			}
 		}

@@ -320,6 +320,20 @@ func TestObjectInPlaceOfFormerDirectoryHidesNoKey(t *testing.T) {
 	})
 }
 
+func TestDirectoryObjectOfFormerReleaseHidesNoKey(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		for number, key := range []string{"data", "data/", "data/old"} {
+			f.putFormerCopy(key, key, *f.putObject(source, key, "1"), "1", number+1)
+		}
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "data/new", "1")
+		f.expectNoFailure()
+		f.expectEqualToSource(f.restore())
+	})
+}
+
 func TestMultipartKeyThatXMLCannotCarryIsRestored(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		const key = "control\x01"

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -52,6 +53,35 @@ func TestRestorationLeavesWritesOfClients(t *testing.T) {
 			f.interceptor.Store(nil)
 			f.expectContents(bucket, map[string][]string{"same bytes": {"1"}, "deleted before the first": {"client", deleteMarker}, "rewritten between": {"1", "1"}, "reverted": {"1"}})
 		}
+	})
+}
+
+func TestOverlappingRestorationsWriteEachVersionOnce(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		keys := strings.Split("abcdefgh", "")
+		for _, content := range []string{"1", "2", "2", "3", "1"} {
+			f.putKeys(keys, content)
+		}
+		f.waitForRecoveryPoint()
+		f.createBucket("restored")
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			time.Sleep([]time.Duration{0, 0, 0, rand.N(time.Second)}[rand.N(4)])
+			next.ServeHTTP(w, r)
+		})
+		var runs sync.WaitGroup
+		for range 3 {
+			runs.Go(func() {
+				if err := f.newRestoration("restored").Run(f.ctx); err != nil {
+					f.t.Error(err)
+				}
+			})
+		}
+		runs.Wait()
+		if report := f.restoreInto("restored"); report.Conflicts+report.Failures > 0 {
+			f.t.Errorf("the last restoration reported %+v, expected no conflict or failure", report)
+		}
+		f.expectEqualToSource("restored")
 	})
 }
 

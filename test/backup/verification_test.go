@@ -98,6 +98,20 @@ func TestVerificationComparesHeadersAndArchivedSizes(t *testing.T) {
 	})
 }
 
+func TestVerificationRepairsCopyWithOtherParts(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putEmptyLastPart("video")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		header, content := f.sendRequest(http.MethodGet, target, "video", "", "", nil)
+		f.deleteAllVersions(target)
+		f.putWithHeader(target, "video", content, http.Header{"Content-Type": header["Content-Type"], "X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"]})
+		if job := f.verify(); job.Counts["damaged_versions"] != 1 {
+			f.t.Errorf("the verification counted %v, expected a damaged version", job.Counts)
+		}
+		f.expectEqualToSource(f.restore())
+	})
+}
+
 func TestFormerVerificationIsNotShownAsFinished(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.startVersionedReplication(0, false, withoutMarkers)
