@@ -7,7 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/nodewitness"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -46,8 +45,7 @@ func (s *Snapshot) listWitnessStopRisks(targets Targets) []string {
 		if !after.needsRegisters(survey, nodeID) {
 			return nil
 		}
-		usesPrimaries := s.Settings().GetPermanentWitnesses() && s.Supports(release.PrimaryRegisters)
-		planned := nodewitness.PlanRegisters(candidates, s.Nodes[nodeID], usesPrimaries, func(nodes []*clusterpb.Node) []*clusterpb.Node { return slices.DeleteFunc(nodes, hasStopped) })
+		planned := nodewitness.PlanRegisters(candidates, s.Nodes[nodeID], func(nodes []*clusterpb.Node) []*clusterpb.Node { return slices.DeleteFunc(nodes, hasStopped) })
 		return []*replicationpb.WitnessSet{planned}
 	}
 	return append(after.listBlockedStores(targets, (*Survey).listWitnessSets), after.listBlockedStores(targets, planSets)...)
@@ -64,8 +62,15 @@ func (s *Snapshot) needsRegisters(survey *Survey, nodeID uint32) bool {
 func (s *Snapshot) listBlockedStores(targets Targets, listSets func(survey *Survey, nodeID uint32) []*replicationpb.WitnessSet) (reasons []string) {
 	isRunning := func(nodeID uint32) bool { return s.Nodes[nodeID] != nil && cluster.IsInService(s.Nodes[nodeID]) }
 	isBlocked := func(set *replicationpb.WitnessSet) bool {
-		hasTarget := slices.ContainsFunc(set.GetRegisters(), func(register *replicationpb.WitnessRegister) bool { return targets.containsNode(register.NodeId) })
-		return hasTarget && !nodewitness.IsWriteQuorum(set, func(index int) bool { return isRunning(set.Registers[index].NodeId) })
+		var runningCount uint32
+		hasTarget := false
+		for _, register := range set.GetRegisters() {
+			hasTarget = hasTarget || targets.containsNode(register.NodeId)
+			if isRunning(register.NodeId) {
+				runningCount++
+			}
+		}
+		return hasTarget && runningCount < set.WriteQuorum
 	}
 	for _, surveyed := range s.listTiers() {
 		for nodeID := range surveyed.stores {

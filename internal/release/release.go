@@ -172,9 +172,6 @@ const NodeWitnesses = Release050
 // witness.ExchangeCounters, and what a store's state records of both.
 const AsyncWitnesses = Release060
 
-// PrimaryRegisters adds the primary registers of a witness set.
-const PrimaryRegisters = Release060
-
 // VoterReverts adds the record of the absent cell members whose replacements can still be reverted.
 const VoterReverts = Release050
 

@@ -150,9 +150,16 @@ func TestVotersThatLackCountersOfTheirOwnRunsAreContradicted(t *testing.T) {
 	}
 }
 
-// Only the nodes 10 to 12 have no vote, so their registers are primary.
+// Only the nodes 10 to 12 have no vote, so the registers that outlast all voters are no read quorum.
 func TestPermanentWitnessesNeedOneMachineWithoutAVotePerSite(t *testing.T) {
-	runWithPrimaryRegisters(t, checkStaggeredCrashesOfVoters)
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `timeout while waiting until a leader serves key key`})
+	witnesses := newAsyncWitnesses()
+	witnesses.nodeCount = 3
+	configure := func(nodeID uint32, config *replication.Config) {
+		withPermanentWitnesses.configure(nodeID, config)
+		witnesses.configure(nodeID, config)
+	}
+	runCluster(t, clusterOptions{nodeCount: 12, configure: configure}, checkStaggeredCrashesOfVoters)
 }
 
 // The group has moved to the nodes 10 to 18, and its former voters are restored from before the move.
@@ -192,37 +199,4 @@ func TestRestoreFromBeforeAMoveCreatesNoLastingSecondHistory(t *testing.T) {
 			})
 		})
 	}
-}
-
-func runWithPrimaryRegisters(t *testing.T, test func(*testing.T, *testCluster)) {
-	witnesses := newAsyncWitnesses()
-	witnesses.nodeCount = 3
-	runCluster(t, clusterOptions{nodeCount: 12, configure: func(nodeID uint32, config *replication.Config) {
-		withPermanentWitnesses.configure(nodeID, config)
-		witnesses.configure(nodeID, config)
-	}}, test)
-}
-
-func TestServiceContinuesWithoutAllPrimaryRegisters(t *testing.T) {
-	for name, failedIDs := range map[string][]uint32{"all voters run": {10, 11, 12}, "a voter fails too": {10, 11, 12, 5}} {
-		t.Run(name, func(t *testing.T) {
-			runWithPrimaryRegisters(t, func(t *testing.T, c *testCluster) {
-				time.Sleep(evidenceDelay)
-				c.Crash(failedIDs...)
-				requireWithin(t, 4*time.Second, func() { c.put("key", "committed") })
-			})
-		})
-	}
-}
-
-// The voters of site 2 would agree with a copy from before the commit, and so would the primary registers.
-func TestPrimaryRegistersAreNotReleasedWithoutASite(t *testing.T) {
-	runWithPrimaryRegisters(t, func(_ *testing.T, c *testCluster) {
-		time.Sleep(evidenceDelay)
-		c.Crash(listSiteNodes(2)...)
-		c.Network.Isolate(10, 11, 12)
-		c.requireNoCommit(listNodesOfSites(0, 1)...)
-		c.Network.Heal()
-		c.put("key", "committed")
-	})
 }

@@ -46,7 +46,7 @@ type Config struct {
 	// KeepsWitnesses, if set, reports whether the store uses registers also while all sites run. Voters that crash at any
 	// time, and in any number, then need no operator. It is off by default, because it puts a round trip within the site, and
 	// other machines, into every commit. Turn it on if voters fail together more often than storage nodes do, and each
-	// site has a machine without a vote. See journal/node-witnesses.md.
+	// site has four machines without a vote. See journal/node-witnesses.md.
 	KeepsWitnesses func() bool
 	// AsyncWitnesses, if set, lists the nodes that keep the store's counters off the commit path.
 	AsyncWitnesses nodewitness.NodeDirectory

@@ -23,12 +23,10 @@ const (
 
 // logWrite is one change to the durable Raft state of a replica, or to the store's evidence.
 type logWrite struct {
-	// If evidence, written or stored is set, no other field is.
+	// If evidence or written is set, no other field is.
 	evidence *evidenceWrite
 	// written is closed once the store has all earlier writes.
 	written chan<- struct{}
-	// stored is closed once the store's next sync includes this write.
-	stored  chan<- struct{}
 	replica *replica
 	// hardState is written, and synced, unless its term is 0.
 	hardState logstore.HardState
@@ -82,9 +80,6 @@ func (w *logWriter) runLogWriter() {
 		for i := range writes {
 			if r := writes[i].replica; r != nil {
 				r.storedWriteCount.Add(1)
-			}
-			if stored := writes[i].stored; stored != nil {
-				close(stored)
 			}
 		}
 		w.syncQueue.push(writes...)

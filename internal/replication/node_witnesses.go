@@ -28,13 +28,7 @@ type nodeWitnesses struct {
 func (n *nodeWitnesses) startRun() {
 	h := n.host
 	config := nodewitness.Config{Transport: h.config.Transport, Store: n, ListNodes: h.config.ListWitnessNodes, Logger: h.config.Logger}
-	// A store knows the cluster version only by its asynchronous witnesses, which came with release.PrimaryRegisters.
-	config.UsesPrimaries = func() bool { return n.keepsWitnesses() && h.asyncWitnesses.IsEnabled() }
 	n.Client = nodewitness.NewClient(config, h.witness.evidence.state)
-}
-
-func (n *nodeWitnesses) keepsWitnesses() bool {
-	return n.host.config.KeepsWitnesses != nil && n.host.config.KeepsWitnesses()
 }
 
 // GetCounter implements nodewitness.Store.
@@ -59,47 +53,18 @@ func (n *nodeWitnesses) ReportLostCounter(counter *pb.SyncCounter, nodeID uint32
 
 // SyncState implements nodewitness.Store.
 func (n *nodeWitnesses) SyncState(ctx context.Context) error {
-	written := make(chan struct{})
-	return n.submitState(ctx, logWrite{written: written}, written)
-}
-
-// SyncStateFromSyncer implements nodewitness.Store.
-func (n *nodeWitnesses) SyncStateFromSyncer(ctx context.Context) error {
-	stored := make(chan struct{})
-	if err := n.submitState(ctx, logWrite{stored: stored}, stored); err != nil {
-		return err
-	}
-	return n.host.witness.syncWithCounter()
-}
-
-// submitState queues the state and then marker, and waits until the log writer has closed done, or ctx ends.
-func (n *nodeWitnesses) submitState(ctx context.Context, marker logWrite, done <-chan struct{}) error {
 	h := n.host
+	written := make(chan struct{})
 	h.inbox.postTask(func() {
 		h.witness.submitEvidence(h.witness.cloneState())
-		h.logWriter.logWrites = append(h.logWriter.logWrites, marker)
-		h.logWriter.hasUrgentWrite = h.logWriter.hasUrgentWrite || marker.stored != nil
+		h.logWriter.logWrites = append(h.logWriter.logWrites, logWrite{written: written})
 	})
 	select {
-	case <-done:
+	case <-written:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// IsWitnessedByVoters implements nodewitness.Store. A store confirms itself only once five voters agree. With one
-// uninformed voter, that takes four restored ones.
-func (n *nodeWitnesses) IsWitnessedByVoters(syncCount uint64) bool {
-	h := n.host
-	isUninformed := func(member *pb.Replica) bool {
-		p := h.peerTable.peers[member.NodeId]
-		return member.NodeId != h.nodeID && (p == nil || p.storeID != member.StoreId || p.witnessedRunID != h.identity.RunId || p.witnessedSyncCount < syncCount)
-	}
-	isWitnessed, _ := callOnLoop(h, func() (bool, error) {
-		return !slices.ContainsFunc(h.replicaTable.ordered, func(r *replica) bool { return r.may(canRespond) && r.countVoters(isUninformed) > 1 }), nil
-	})
-	return isWitnessed
 }
 
 // countVoters returns the higher number of matching voters in the two halves of r's configuration.
@@ -147,8 +112,9 @@ func (n *nodeWitnesses) updateDemand() {
 		return
 	}
 	n.absentPeerCount = absentPeerCount
+	keepsWitnesses := h.config.KeepsWitnesses != nil && h.config.KeepsWitnesses()
 	switch replicas := h.replicaTable.ordered; {
-	case len(replicas) == 0 || !n.keepsWitnesses() && !slices.ContainsFunc(replicas, (*replica).isInOutage):
+	case len(replicas) == 0 || !keepsWitnesses && !slices.ContainsFunc(replicas, (*replica).isInOutage):
 		n.SetDemand(nodewitness.DeleteRegisters)
 	case slices.ContainsFunc(replicas, (*replica).hasWitnessedQuorum) && !slices.ContainsFunc(replicas, (*replica).isUnconfirmedVoter):
 		n.SetDemand(nodewitness.UseRegisters)
@@ -163,9 +129,6 @@ func (n *nodeWitnesses) confirmIfIntact() {
 	h := n.host
 	if n.hasConfirmedSelf || !h.witness.canBeProved() || !n.HasLostNoSync() || !slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasAgreeingQuorum) {
 		return
-	}
-	if n.HasStartedWithPrimaries() && !h.asyncWitnesses.IsSurveyComplete() {
-		return // The voters learn of a demotion with a lag.
 	}
 	n.hasConfirmedSelf = true
 	h.witness.evidence.isProved.Store(true)

@@ -36,10 +36,6 @@ type Store interface {
 	ReportLostCounter(counter *pb.SyncCounter, nodeID uint32)
 	// SyncState returns once a state that Client.FillState has filled since the call is durable, or when ctx ends.
 	SyncState(ctx context.Context) error
-	// SyncStateFromSyncer is SyncState for a call within Client.RecordSync.
-	SyncStateFromSyncer(ctx context.Context) error
-	// IsWitnessedByVoters reports whether the voters contradict every copy of the store from before syncCount.
-	IsWitnessedByVoters(syncCount uint64) bool
 }
 
 // Config configures a Client.
@@ -49,9 +45,7 @@ type Config struct {
 	// ListNodes returns the nodes of the cluster, this one included, or none while they may not be used as witnesses.
 	// Only voters have the index or the control role.
 	ListNodes func() []*clusterpb.Node
-	// UsesPrimaries, if set, returns the argument usesPrimaries of PlanRegisters.
-	UsesPrimaries func() bool
-	Logger        *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Client keeps the witnesses of one run of a store. Its methods are safe for concurrent use.
@@ -81,7 +75,6 @@ type registerSet struct {
 	registers   []*register
 	// isReplaced is set once the store's next state omits the set.
 	isReplaced bool
-	demotion
 	// stopWriters ends the goroutines of the registers. It is nil until Run starts them.
 	stopWriters context.CancelFunc
 }
@@ -100,15 +93,21 @@ func newRegisterSet(description *pb.WitnessSet) *registerSet {
 	return set
 }
 
-func (s *registerSet) isRecorded(syncCount uint64) bool {
-	if s.arePrimariesReleased {
-		return s.isRecordedWithoutPrimaries(syncCount)
+func (s *registerSet) countRegisters(matches func(*register) bool) (registerCount int) {
+	for _, r := range s.registers {
+		if matches(r) {
+			registerCount++
+		}
 	}
-	return IsWriteQuorum(s.description, func(index int) bool { return s.registers[index].isRecorded(syncCount) })
+	return registerCount
+}
+
+func (s *registerSet) isRecorded(syncCount uint64) bool {
+	return s.countRegisters(func(r *register) bool { return r.isRecorded(syncCount) }) >= int(s.description.WriteQuorum)
 }
 
 func (s *registerSet) hasAgreed() bool {
-	return isReadQuorum(s.description, func(index int) bool { return s.registers[index].hasAgreed() })
+	return s.countRegisters((*register).hasAgreed) >= computeReadQuorum(s.description)
 }
 
 // NewClient continues from the store's durable state.
@@ -131,7 +130,7 @@ func (c *Client) FillState(state *pb.EvidenceState) {
 	state.WitnessSets, state.StopRecord = nil, c.stop.record
 	for _, set := range c.sets {
 		if !set.isReplaced {
-			state.WitnessSets = append(state.WitnessSets, set.describeState())
+			state.WitnessSets = append(state.WitnessSets, set.description)
 		}
 	}
 }
@@ -173,28 +172,20 @@ func (c *Client) RecordSync(ctx context.Context) error {
 	if hasStopRecord {
 		c.recordResumption(ctx)
 	}
-	syncCount := c.config.Store.GetCounter().SyncCount
-	err := c.waitForQuorums(ctx, syncCount, c.syncProgress, func(nodeIDs []uint32, elapsed time.Duration) {
-		if elapsed > primaryTimeout {
-			c.demoteSilentPrimaries(ctx, syncCount)
-		}
-		if elapsed > blockedDelay {
-			c.reportBlockingNodes(nodeIDs)
-		}
-	})
+	err := c.waitForQuorums(ctx, c.config.Store.GetCounter().SyncCount, c.syncProgress, c.reportBlockingNodes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasRecordedSync, c.blockingNodeIDs = err == nil, nil
 	return err
 }
 
-// waitForQuorums returns once every set has recorded syncCount. It calls onAttempt, if set, with the awaited nodes.
-func (c *Client) waitForQuorums(ctx context.Context, syncCount uint64, progress <-chan struct{}, onAttempt func(nodeIDs []uint32, elapsed time.Duration)) error {
+// waitForQuorums returns once every set has recorded syncCount. After blockedDelay it calls onBlocked, if set.
+func (c *Client) waitForQuorums(ctx context.Context, syncCount uint64, progress <-chan struct{}, onBlocked func(nodeIDs []uint32)) error {
 	startTime := time.Now()
 	for timeout, isHedged := hedgeDelay, false; ; timeout, isHedged = retryInterval, true {
 		nodeIDs := c.startWrites(syncCount, isHedged)
-		if onAttempt != nil {
-			onAttempt(nodeIDs, time.Since(startTime))
+		if onBlocked != nil && time.Since(startTime) > blockedDelay {
+			onBlocked(nodeIDs)
 		}
 		for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline); {
 			if c.isRecorded(syncCount) {
@@ -223,7 +214,7 @@ func (c *Client) startWrites(syncCount uint64, isHedged bool) (nodeIDs []uint32)
 		if set.isRecorded(syncCount) {
 			continue
 		}
-		needsRemote := isHedged || !IsWriteQuorum(set.description, func(index int) bool { return set.registers[index].IsLocal })
+		needsRemote := isHedged || set.countRegisters(func(r *register) bool { return r.IsLocal }) < int(set.description.WriteQuorum)
 		for _, r := range set.registers {
 			if !r.isRecorded(syncCount) && (r.IsLocal || needsRemote) {
 				timing.Notify(r.wakeup)

@@ -10,9 +10,6 @@
 // After a restart, a read quorum of registers that hold no counter that the store lacks shares one with every write
 // quorum. The store has then lost no sync that it acknowledged, and confirms its replicas without a leader.
 //
-// With permanent_witnesses, all voters may crash together. If the registers on other machines are no read quorum, they
-// are primary: each write quorum includes one of them, so that they are one. See demotion for the failure of all.
-//
 // A register is never on a disk, so no restore brings back an old one. A register that its witness no longer has
 // proves nothing, and therefore counts towards a write quorum.
 //

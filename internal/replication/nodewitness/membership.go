@@ -143,8 +143,7 @@ func (c *Client) listNodes() (nodes []*clusterpb.Node, self *clusterpb.Node) {
 // planFromProbes returns the best set of the nodes that answer, or nil.
 func (m *membership) planFromProbes(ctx context.Context) *pb.WitnessSet {
 	nodes, self := m.listNodes()
-	usesPrimaries := m.config.UsesPrimaries != nil && m.config.UsesPrimaries()
-	return PlanRegisters(nodes, self, usesPrimaries, func(candidates []*clusterpb.Node) []*clusterpb.Node { return m.probeCandidates(ctx, candidates) })
+	return PlanRegisters(nodes, self, func(candidates []*clusterpb.Node) []*clusterpb.Node { return m.probeCandidates(ctx, candidates) })
 }
 
 // probeCandidates returns those that answer, or none if ctx has ended.
@@ -172,10 +171,8 @@ func (m *membership) probeCandidates(ctx context.Context, candidates []*clusterp
 func (m *membership) isInUse(planned *pb.WitnessSet) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(m.sets) == 1 && !m.sets[0].describeState().IsDemoted && len(m.sets[0].registers) == len(planned.Registers) && !slices.ContainsFunc(m.sets[0].registers, func(r *register) bool {
-		return r.isDeleted || !slices.ContainsFunc(planned.Registers, func(other *pb.WitnessRegister) bool {
-			return other.NodeId == r.NodeId && other.IsPrimary == r.IsPrimary
-		})
+	return len(m.sets) == 1 && len(m.sets[0].registers) == len(planned.Registers) && !slices.ContainsFunc(m.sets[0].registers, func(r *register) bool {
+		return r.isDeleted || !slices.ContainsFunc(planned.Registers, func(other *pb.WitnessRegister) bool { return other.NodeId == r.NodeId })
 	})
 }
 

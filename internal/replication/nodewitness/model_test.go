@@ -72,8 +72,6 @@ type modelState struct {
 	registers                     [modelRegisterCount]modelCounter
 	isRegisterLost                [modelRegisterCount]bool
 	changesSets, hasCreatedNewSet bool
-	// hasPrimary makes register 0 the only primary one.
-	hasPrimary bool
 	// delayed is a write that can arrive at any later time, also in another run.
 	delayed modelRequest
 
@@ -84,8 +82,8 @@ type modelState struct {
 }
 
 type modelOptions struct {
-	runCount, syncCount                  uint8
-	changesSets, delaysWrite, hasPrimary bool
+	runCount, syncCount      uint8
+	changesSets, delaysWrite bool
 	// removedRule names the one rule that the search omits.
 	removedRule string
 }
@@ -107,9 +105,6 @@ func (s *modelState) holdsForSets(sets uint8, condition func(*registerSet) bool)
 			continue
 		}
 		set := &registerSet{description: &pb.WitnessSet{WriteQuorum: members.writeQuorum, Registers: make([]*pb.WitnessRegister, len(members.registerIndexes))}}
-		if s.hasPrimary {
-			set.description.Registers[0] = &pb.WitnessRegister{IsPrimary: true}
-		}
 		for _, index := range members.registerIndexes {
 			set.registers = append(set.registers, &register{registerView: s.views[index].decode()})
 		}
@@ -227,7 +222,7 @@ func searchLoss(options modelOptions) (steps []string, stateCount int) {
 		parentIndex int
 		step        string
 	}
-	start := modelState{disk: modelDisk{sets: oldSet}, changesSets: options.changesSets, hasPrimary: options.hasPrimary}
+	start := modelState{disk: modelDisk{sets: oldSet}, changesSets: options.changesSets}
 	start.startRun()
 	start.diskCopy, start.isConfirmed, start.initialSets = start.disk, true, 0
 	states, edges, isVisited := []modelState{start}, []edge{{}}, map[modelState]bool{start: true}
@@ -251,7 +246,7 @@ func searchLoss(options modelOptions) (steps []string, stateCount int) {
 }
 
 func TestRegistersProveNoStoreThatLacksAnAcknowledgedEntry(t *testing.T) {
-	bounds := []modelOptions{{runCount: 3, syncCount: 1}, {runCount: 3, syncCount: 1, hasPrimary: true}, {runCount: 2, syncCount: 2, delaysWrite: true}, {runCount: 2, syncCount: 3, changesSets: true}, {runCount: 3, syncCount: 2, changesSets: true}}
+	bounds := []modelOptions{{runCount: 3, syncCount: 1}, {runCount: 2, syncCount: 2, delaysWrite: true}, {runCount: 2, syncCount: 3, changesSets: true}, {runCount: 3, syncCount: 2, changesSets: true}}
 	if *runsLargeModel {
 		bounds = []modelOptions{{runCount: 3, syncCount: 2}, {runCount: 3, syncCount: 1, delaysWrite: true}, {runCount: 3, syncCount: 3, changesSets: true}}
 	}

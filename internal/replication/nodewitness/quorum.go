@@ -35,34 +35,6 @@ func computeWriteQuorum(localCount, registerCount int) int {
 
 func computeReadQuorum(set *pb.WitnessSet) int { return len(set.Registers) - int(set.WriteQuorum) + 1 }
 
-// IsWriteQuorum reports whether the registers of set at the matching indexes let a store acknowledge a sync.
-func IsWriteQuorum(set *pb.WitnessSet, matches func(index int) bool) bool {
-	matchCount, matchingPrimaryCount, primaryCount := countMatches(set, matches)
-	return matchCount >= int(set.WriteQuorum) && (matchingPrimaryCount > 0 || primaryCount == 0)
-}
-
-// isReadQuorum reports whether the registers of set at the matching indexes share one with every write quorum.
-func isReadQuorum(set *pb.WitnessSet, matches func(index int) bool) bool {
-	matchCount, matchingPrimaryCount, primaryCount := countMatches(set, matches)
-	return matchCount >= computeReadQuorum(set) || !set.IsDemoted && primaryCount > 0 && matchingPrimaryCount == primaryCount
-}
-
-func countMatches(set *pb.WitnessSet, matches func(index int) bool) (matchCount, matchingPrimaryCount, primaryCount int) {
-	for index, register := range set.Registers {
-		isMatch := matches(index)
-		if isMatch {
-			matchCount++
-		}
-		if register.GetIsPrimary() {
-			primaryCount++
-		}
-		if isMatch && register.GetIsPrimary() {
-			matchingPrimaryCount++
-		}
-	}
-	return matchCount, matchingPrimaryCount, primaryCount
-}
-
 // isResumptionQuorum reports whether a store may acknowledge again once witnesses have recorded its resumption.
 func isResumptionQuorum(witnesses []*pb.StopWitness) bool {
 	siteCounts := map[uint32]int{}

@@ -45,15 +45,9 @@ func ListCandidates(m *cluster.Map, nowMs int64) (nodes []*clusterpb.Node) {
 
 // PlanRegisters returns the set that a store on self chooses among nodes, or nil if there are too few. It takes draining
 // nodes only if the others do not suffice, so that they can stop. selectAnswering removes the candidates that are silent.
-// With usesPrimaries, the set has a read quorum without any voter if it can.
-func PlanRegisters(nodes []*clusterpb.Node, self *clusterpb.Node, usesPrimaries bool, selectAnswering func(candidates []*clusterpb.Node) []*clusterpb.Node) *pb.WitnessSet {
+func PlanRegisters(nodes []*clusterpb.Node, self *clusterpb.Node, selectAnswering func(candidates []*clusterpb.Node) []*clusterpb.Node) *pb.WitnessSet {
 	plan := func(nodes []*clusterpb.Node) *pb.WitnessSet {
-		candidates := selectAnswering(orderCandidates(nodes, uint64(self.GetId()), maxProbedNodesPerSite))
-		set := planWitnessSet(candidates, self.GetSite())
-		if set == nil || !usesPrimaries {
-			return set
-		}
-		return addPrimaries(set, candidates, self.GetSite())
+		return planWitnessSet(selectAnswering(orderCandidates(nodes, uint64(self.GetId()), maxProbedNodesPerSite)), self.GetSite())
 	}
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterpb.Node) bool { return node.Machine == self.Machine })
 	remaining := slices.DeleteFunc(slices.Clone(others), func(node *clusterpb.Node) bool { return node.State == clusterpb.Node_DRAINING })
@@ -74,7 +68,7 @@ func orderCandidates(nodes []*clusterpb.Node, seed uint64, limit int) []*cluster
 	var candidates []candidate
 	for _, node := range nodes {
 		priority := uint64(uint32(rand.NewPCG(seed, uint64(node.Id)).Uint64()))
-		if isVoter(node) {
+		if node.Roles.GetIndex() || node.Roles.GetControl() {
 			priority |= 1 << 32
 		}
 		if !cluster.IsInService(node) {
@@ -129,37 +123,6 @@ func planWitnessSet(candidates []*clusterpb.Node, ownSite uint32) *pb.WitnessSet
 		return nil
 	}
 	return &pb.WitnessSet{Registers: registers, WriteQuorum: uint32(computeWriteQuorum(len(local), len(registers)))}
-}
-
-func isVoter(node *clusterpb.Node) bool { return node.Roles.GetIndex() || node.Roles.GetControl() }
-
-// addPrimaries returns set if its registers on machines without a vote are a read quorum. Otherwise it returns a set in
-// which all of those are primary. That needs one in each site that answers, so that no site, and no site and machine
-// of a healthy cluster, has them all.
-func addPrimaries(set *pb.WitnessSet, candidates []*clusterpb.Node, ownSite uint32) *pb.WitnessSet {
-	hasNoVote := func(register *pb.WitnessRegister) bool {
-		return slices.ContainsFunc(candidates, func(node *clusterpb.Node) bool { return node.Id == register.NodeId && !isVoter(node) })
-	}
-	if isReadQuorum(set, func(index int) bool { return hasNoVote(set.Registers[index]) }) {
-		return set
-	}
-	var firstOfSites []*clusterpb.Node
-	for site := range uint32(cluster.SiteCount) {
-		if index := slices.IndexFunc(candidates, func(node *clusterpb.Node) bool { return node.Site == site && !isVoter(node) }); index >= 0 {
-			firstOfSites = append(firstOfSites, candidates[index])
-		} else if slices.ContainsFunc(candidates, func(node *clusterpb.Node) bool { return node.Site == site }) {
-			return set
-		}
-	}
-	if len(firstOfSites) < 2 {
-		return set
-	}
-	others := slices.DeleteFunc(slices.Clone(candidates), func(node *clusterpb.Node) bool { return slices.Contains(firstOfSites, node) })
-	set = planWitnessSet(append(firstOfSites, others...), ownSite)
-	for _, register := range set.Registers {
-		register.IsPrimary = hasNoVote(register)
-	}
-	return set
 }
 
 // chooseStorageNodes returns up to limit storage machines of each site.

@@ -80,27 +80,3 @@ func TestFullTableForgetsTheRegisterThatWasUsedFirst(t *testing.T) {
 		t.Errorf("the table has the unused register, or %d and not %d registers", len(table.entries), maxRegisterCount)
 	}
 }
-
-func TestPrimariesOutlastAllVotersAndBlockNoToleratedFailure(t *testing.T) {
-	for machineCount := 4; machineCount <= 12; machineCount++ {
-		for spareCount := 1; spareCount <= machineCount-3; spareCount++ {
-			nodes := slices.Concat(makeSite(0, machineCount), makeSite(1, machineCount), makeSite(2, machineCount))
-			nodesByID := map[uint32]*clusterpb.Node{}
-			for index, node := range nodes {
-				node.Roles.Index, nodesByID[node.Id] = index%machineCount < machineCount-spareCount, node
-			}
-			set := PlanRegisters(nodes, nodes[0], true, slices.Clone)
-			getNode := func(index int) *clusterpb.Node { return nodesByID[set.Registers[index].NodeId] }
-			if !isReadQuorum(set, func(index int) bool { return !isVoter(getNode(index)) }) || !IsWriteQuorum(set, func(index int) bool { return set.Registers[index].IsLocal }) {
-				t.Errorf("with %d of %d machines without a vote, %v needs a voter for a read, or another site for a write", spareCount, machineCount, set)
-			}
-			for _, machine := range nodes {
-				for _, site := range []uint32{1, 2} {
-					if !IsWriteQuorum(set, func(index int) bool { return getNode(index).Site != site && getNode(index) != machine }) {
-						t.Errorf("%v has no write quorum without site %d and node %d", set, site, machine.Id)
-					}
-				}
-			}
-		}
-	}
-}

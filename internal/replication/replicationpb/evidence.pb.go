@@ -320,11 +320,9 @@ func (x *PinnedWitness) GetRunId() uint64 {
 
 // WitnessSet holds registers in the memory of other machines, each of which keeps a sync counter of the store.
 type WitnessSet struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Registers   []*WitnessRegister     `protobuf:"bytes,1,rep,name=registers,proto3" json:"registers,omitempty"`
-	WriteQuorum uint32                 `protobuf:"varint,2,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
-	// The primary registers are no read quorum, because the store may have acknowledged syncs without them.
-	IsDemoted     bool `protobuf:"varint,3,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Registers     []*WitnessRegister     `protobuf:"bytes,1,rep,name=registers,proto3" json:"registers,omitempty"`
+	WriteQuorum   uint32                 `protobuf:"varint,2,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,22 +371,12 @@ func (x *WitnessSet) GetWriteQuorum() uint32 {
 	return 0
 }
 
-func (x *WitnessSet) GetIsDemoted() bool {
-	if x != nil {
-		return x.IsDemoted
-	}
-	return false
-}
-
 type WitnessRegister struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	NodeId     uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	RegisterId uint64                 `protobuf:"fixed64,2,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
 	// The node is in the store's site.
-	IsLocal bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
-	// A write quorum includes one of the primary registers, if the set has any, and all of them are a read quorum.
-	// It needs release.PrimaryRegisters.
-	IsPrimary     bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
+	IsLocal       bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,13 +428,6 @@ func (x *WitnessRegister) GetRegisterId() uint64 {
 func (x *WitnessRegister) GetIsLocal() bool {
 	if x != nil {
 		return x.IsLocal
-	}
-	return false
-}
-
-func (x *WitnessRegister) GetIsPrimary() bool {
-	if x != nil {
-		return x.IsPrimary
 	}
 	return false
 }
@@ -1062,20 +1043,16 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\x93\x01\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"t\n" +
 	"\n" +
 	"WitnessSet\x12C\n" +
 	"\tregisters\x18\x01 \x03(\v2%.tristore.replication.WitnessRegisterR\tregisters\x12!\n" +
-	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\x12\x1d\n" +
-	"\n" +
-	"is_demoted\x18\x03 \x01(\bR\tisDemoted\"\x85\x01\n" +
+	"\fwrite_quorum\x18\x02 \x01(\rR\vwriteQuorum\"f\n" +
 	"\x0fWitnessRegister\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vregister_id\x18\x02 \x01(\x06R\n" +
 	"registerId\x12\x19\n" +
-	"\bis_local\x18\x03 \x01(\bR\aisLocal\x12\x1d\n" +
-	"\n" +
-	"is_primary\x18\x04 \x01(\bR\tisPrimary\"l\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\"l\n" +
 	"\n" +
 	"StopRecord\x12\x1d\n" +
 	"\n" +

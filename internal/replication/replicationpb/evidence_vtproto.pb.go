@@ -125,7 +125,6 @@ func (m *WitnessSet) CloneVT() *WitnessSet {
 	}
 	r := new(WitnessSet)
 	r.WriteQuorum = m.WriteQuorum
-	r.IsDemoted = m.IsDemoted
 	if rhs := m.Registers; rhs != nil {
 		tmpContainer := make([]*WitnessRegister, len(rhs))
 		for k, v := range rhs {
@@ -152,7 +151,6 @@ func (m *WitnessRegister) CloneVT() *WitnessRegister {
 	r.NodeId = m.NodeId
 	r.RegisterId = m.RegisterId
 	r.IsLocal = m.IsLocal
-	r.IsPrimary = m.IsPrimary
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -550,9 +548,6 @@ func (this *WitnessSet) EqualVT(that *WitnessSet) bool {
 	if this.WriteQuorum != that.WriteQuorum {
 		return false
 	}
-	if this.IsDemoted != that.IsDemoted {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -576,9 +571,6 @@ func (this *WitnessRegister) EqualVT(that *WitnessRegister) bool {
 		return false
 	}
 	if this.IsLocal != that.IsLocal {
-		return false
-	}
-	if this.IsPrimary != that.IsPrimary {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1174,16 +1166,6 @@ func (m *WitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsDemoted {
-		i--
-		if m.IsDemoted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.WriteQuorum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteQuorum))
 		i--
@@ -1233,16 +1215,6 @@ func (m *WitnessRegister) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsPrimary {
-		i--
-		if m.IsPrimary {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.IsLocal {
 		i--
@@ -1921,9 +1893,6 @@ func (m *WitnessSet) SizeVT() (n int) {
 	if m.WriteQuorum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteQuorum))
 	}
-	if m.IsDemoted {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1941,9 +1910,6 @@ func (m *WitnessRegister) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsLocal {
-		n += 2
-	}
-	if m.IsPrimary {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2907,26 +2873,6 @@ func (m *WitnessSet) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDemoted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDemoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3027,26 +2973,6 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLocal = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPrimary", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsPrimary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
