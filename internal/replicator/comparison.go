@@ -24,6 +24,8 @@ type comparison struct {
 	name string
 	// isStale means that the listings may be minutes old.
 	isStale bool
+	// needsExplicitCopies is the result of mayHaveCopyOfOtherKey.
+	needsExplicitCopies bool
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
@@ -58,7 +60,7 @@ func (w *worker) compareHistories(ctx context.Context, work *keyWork, listed *hi
 	return err
 }
 
-func (c *comparison) run(ctx context.Context) error {
+func (c *comparison) run(ctx context.Context) (err error) {
 	if err := c.readCopies(ctx); err != nil {
 		return err
 	}
@@ -73,6 +75,9 @@ func (c *comparison) run(ctx context.Context) error {
 		if err := c.checkName(ctx, c.work, false); err != nil {
 			return err
 		}
+	}
+	if c.needsExplicitCopies, err = c.mayHaveCopyOfOtherKey(ctx); err != nil {
+		return err
 	}
 	c.indexDeletions()
 	c.doubtResumedDeletions()
@@ -223,7 +228,7 @@ func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEn
 	switch {
 	case copied == nil && c.work.verifies && c.backup.getBestCopy(c.getCopyIdentity(entry)) == nil:
 		return c.repairCopy(ctx, entry, "the target keeps no copy with its origin", false)
-	case copied == nil || c.isMisordered(entry, copied):
+	case copied == nil || c.isMisordered(entry, copied) || c.needsExplicitCopies && isAmbiguous(copied):
 		return c.addCopy(ctx, entry, false)
 	case c.work.verifies:
 		return c.verifyCopy(ctx, entry, copied)

@@ -34,6 +34,8 @@ type followerState struct {
 	RequiredScanID uint64
 	// HasUnlistedFailures means that the required scan is requested once the failure list has room, because it would fail on the same keys before.
 	HasUnlistedFailures bool
+	// HasExplicitScan means that no scan is due for release.ExplicitOrigins.
+	HasExplicitScan bool `json:",omitempty"`
 	// ReadWatermark is a later watermark, which all keys have passed but those with one of the sorted ActiveHashes.
 	ReadWatermark time.Time `json:",omitzero"`
 	ActiveHashes  []uint32  `json:",omitempty"`
@@ -110,6 +112,9 @@ func (r *replication) followFeed(ctx context.Context, task *jobs.Task) (err erro
 		if err == nil {
 			err = f.retryOperation(f.advanceCursor)
 		}
+		if err == nil {
+			err = f.retryOperation(f.verifyAfterUpgrade)
+		}
 		if err == nil && f.state.RequiredScanID != 0 && time.Since(lastScanPoll) >= scanPollInterval {
 			lastScanPoll = time.Now()
 			err = f.retryOperation(func() error { return f.pollScan(ctx, &f.state) })
@@ -136,7 +141,7 @@ func (f *follower) startCursor(ctx context.Context) error {
 		return err
 	}
 	f.next = cursor.Partition(f.task.Index, int(f.bucket.Replication.TaskCount))
-	f.state.Cursor = new(f.next)
+	f.state.Cursor, f.state.HasExplicitScan = new(f.next), f.writesExplicitOrigins()
 	if f.state.RequiredScanID, err = requestScan(ctx, f.Buckets, f.bucket.Id); err != nil {
 		return err
 	}

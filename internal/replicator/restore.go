@@ -54,8 +54,8 @@ type Restoration struct {
 	// misplaced has the names under which the backup holds copies of other keys, and aliased the copies under aliases. Both are by origin.
 	misplaced map[string]string
 	aliased   map[string]bool
-	// hasSlashAliases means that a key which begins with "/" has an alias.
-	hasSlashAliases bool
+	// maxSlashCount is the most leading slashes of a key with an alias.
+	maxSlashCount int
 }
 
 // Report returns the counts so far.
@@ -80,9 +80,8 @@ func (r *Restoration) Run(ctx context.Context) error {
 		return fmt.Errorf("check the backup: %w", err)
 	}
 	r.misplaced, r.aliased = map[string]string{}, map[string]bool{}
-	err := retryRestoreStep(ctx, func() error {
-		key, err := r.Backup.listBackup("/", "").reserved.peekKey(ctx)
-		r.hasSlashAliases = key != ""
+	err := retryRestoreStep(ctx, func() (err error) {
+		r.maxSlashCount, err = countLeadingSlashes(func(prefix string) (string, error) { return r.Backup.listBackup(prefix, "").reserved.peekKey(ctx) })
 		return err
 	})
 	backup := r.Backup.listBackup(r.Prefix, "")

@@ -103,7 +103,7 @@ func (k *keyRestoration) planSteps(ctx context.Context) error {
 		}
 	}
 	k.addCount(&k.report.ForeignVersions, foreignCount)
-	if err := retryRestoreStep(ctx, func() error { return k.dropCopiesOfSlashKey(ctx) }); err != nil {
+	if err := retryRestoreStep(ctx, func() error { return k.separateCopiesOfOtherKeys(ctx) }); err != nil {
 		return err
 	}
 	h.indexCopies()
@@ -121,33 +121,6 @@ func (k *keyRestoration) checkHeaders(copied *remoteVersion) {
 	if _, isExact := copied.decodeHeaders(); !isExact {
 		k.versionErr = cmp.Or(k.versionErr, errAlteredCopy)
 	}
-}
-
-// dropCopiesOfSlashKey ignores the copies without a key digest that belong to "/" plus the key, which MinIO takes for the key
-// itself. The alias of that key identifies them.
-func (k *keyRestoration) dropCopiesOfSlashKey(ctx context.Context) error {
-	isAmbiguous := func(version *remoteVersion) bool { return version.origin != nil && !version.origin.isExplicit() }
-	if !k.hasSlashAliases || !slices.ContainsFunc(k.history.direct, isAmbiguous) {
-		return nil
-	}
-	other, err := k.Backup.readHistory(ctx, "/"+k.history.key)
-	if err != nil {
-		return err
-	}
-	for _, aliased := range other.aliased {
-		if aliased.isDeleteMarker {
-			continue
-		}
-		if err := k.Backup.readHeader(ctx, aliased); err != nil {
-			return err
-		}
-		for _, version := range k.history.direct {
-			if isAmbiguous(version) && aliased.origin != nil && version.origin.versionIdentity == aliased.origin.versionIdentity {
-				version.origin = nil
-			}
-		}
-	}
-	return nil
 }
 
 // listPresent returns the destination's versions of the key, newest first. It reads the headers of those with an unknown step.

@@ -185,6 +185,12 @@ func (t *faultyTarget) recordPresence(key string, present []sourceVersion, start
 	}
 }
 
+func (t *faultyTarget) hasSeen(key string, version sourceVersion) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Contains(t.versionsByKey[key], version)
+}
+
 // checkDeletionDelays requires that the source had lacked each version for the whole delay before a copy of it was deleted.
 func (t *faultyTarget) checkDeletionDelays() {
 	t.mutex.Lock()

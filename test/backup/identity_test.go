@@ -114,16 +114,32 @@ func TestBackupOfFormerReleaseIsRestoredAndVerified(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2", "3"}, "late": {"original", "original", "edited"}})
 
 		f.startVersionedReplication(0, false, withoutMarkers)
-		if job := findJob(f.getStatus(), "verification"); job.Counts["copied_versions"] != 2 || job.Counts["damaged_versions"] != 0 {
-			f.t.Errorf("the verification counted %v, expected new copies only of the keys late and /photo", job.Counts)
+		if job := findJob(f.getStatus(), "verification"); job.Counts["copied_versions"] != 3 || job.Counts["damaged_versions"] != 0 {
+			f.t.Errorf("the verification counted %v, expected new copies only of the keys late, photo and /photo", job.Counts)
 		}
 		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2"}, "/photo": {"3"}, "late": {"original", "edited", "original"}})
 	})
 }
 
+func TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		var versionID *string
+		for number, key := range []string{"first", "//first", "second", "/second", "/second"} {
+			versionID = f.putObject(source, key, fmt.Sprint(number))
+			f.putFormerCopy(strings.TrimLeft(key, "/"), key, *versionID, fmt.Sprint(number), number+1)
+		}
+		f.deleteObject(source, "/second", versionID) // Nothing shows any more whose copy that is.
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.expectContents(f.restore(), map[string][]string{"first": {"0"}, "//first": {"1"}, "second": {"4", "2"}, "/second": {"3"}})
+	})
+}
+
 func TestExplicitOriginsWaitForTheirClusterVersion(t *testing.T) {
+	version := release.ExplicitOrigins - 1
 	limitVersion := func(_ int, environment *node.Environment) {
-		environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.ExplicitOrigins - 1}
+		environment.Versions = release.Range{Oldest: release.Baseline, Newest: version}
 	}
 	runWithEnvironment(t, limitVersion, func(f *fixture) {
 		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
@@ -138,6 +154,16 @@ func TestExplicitOriginsWaitForTheirClusterVersion(t *testing.T) {
 		if report := f.restoreInto(f.restore()); report.PresentVersions != 1 || report.Conflicts != 0 {
 			f.t.Errorf("the second restoration reported %+v, expected a present version", report)
 		}
+
+		// The upgrade starts a verification, which finds the key that the target hides.
+		f.putObject(source, "key/below", "1")
+		f.waitForRecoveryPoint()
+		version = release.ExplicitOrigins
+		f.Shutdown(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		f.http.CloseIdleConnections()
+		f.waitForJob("verification", "the aliases", func(job adminapi.Job) bool { return job.Finished && len(f.listTargetKeys(".tristore-keys/", "")) == 2 })
 	})
 }
 

@@ -189,7 +189,7 @@ func (m *model) listWrites(key string) (versions []sourceVersion) {
 	return versions
 }
 
-// applyUndelete covers every key that begins with prefix.
+// applyUndelete covers every key that begins with prefix. A key that is live afterwards may have got its object as a new version.
 func (m *model) applyUndelete(prefix string) {
 	client := m.NewRecoveryClient()
 	defer client.Close()
@@ -204,8 +204,12 @@ func (m *model) applyUndelete(prefix string) {
 		m.applyChange(key, func() {
 			if after := m.listWrites(key); !slices.Equal(after, before[key]) {
 				m.isUndeleted[key] = true
-				if len(after) > 0 && after[len(after)-1].writeNumber != 0 {
-					m.writes[key] = append(m.writes[key], after[len(after)-1].writeNumber)
+				if len(after) == 0 {
+					return
+				}
+				// A version that returns with its former ID has its former position.
+				if current := after[len(after)-1]; current.writeNumber != 0 && (current.versionID == "null" || !m.target.hasSeen(key, current)) {
+					m.writes[key] = append(m.writes[key], current.writeNumber)
 				}
 			}
 		})
