@@ -193,7 +193,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Rebalancing oscillated on drives with few extents](bug-rebalancing-oscillates.md)
 - [The simulation's timeout for redundancy also timed rebalancing](bug-simulation-timed-rebalancing.md)
 - [A restored undecodable extent waited for the pause between searches](bug-restored-extent-waited-for-the-search-pause.md)
-- [A recovery refuses correct survivors after gaps in the log](bug-recovery-refuses-survivors-after-gaps.md) (open)
+- [A recovery refused correct survivors after gaps in the log](bug-recovery-refuses-survivors-after-gaps.md)
 - [A slot whose drive filled during its rebuild was not reassigned](bug-rebuild-stays-on-full-drive.md)
 - [A recovery copied one survivor's wrong row](bug-recovery-copies-diverged-survivor.md)
 - [A recovery dropped a history whose voters had returned](bug-recovery-dropped-a-resumed-history.md)
@@ -317,6 +317,119 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Drives acknowledged writes to deleted and rolled-back shard files](bug-write-to-changed-shard-file.md)
 - [XML attributes took a gateway past memory_limit](bug-xml-attributes-exceed-memory.md)
 - [A drive that returned only zeros kept its slots](bug-zeroed-drive-is-never-failed.md)
+- [An accepted loss of data listed no lost uploads](bug-accepted-loss-listed-no-uploads.md)
+- [Admin commands needed the S3 certificate's file](bug-admin-needs-s3-certificate-file.md)
+- [Policies were stored that did not mean what they said](bug-ambiguous-policies-were-stored.md)
+- [`MARGIN_EXHAUSTED` appears briefly without damage](bug-brief-margin-exhausted.md) (open)
+- [Three lists of a bucket's fields disagreed](bug-bucket-fields-were-listed-by-hand.md)
+- [The limit of all buckets could block a recovery](bug-bucket-limit-blocked-a-recovery.md)
+- [The catch-up after an outage of the target starved clients](bug-catch-up-starved-clients.md)
+- [Checks passed for objects whose master key a recovery had given up](bug-checks-passed-with-a-lost-master-key.md)
+- [The checks of one request used different maps](bug-checks-used-different-maps.md)
+- [Secrets from before the master key stayed on control's drives](bug-clear-secrets-stayed-in-control.md)
+- [After the crash of a collector, a recovery restored keys without data](bug-collector-crash-left-dangling-keys.md)
+- [Compaction spent the reserve of a full site](bug-compaction-spent-a-full-sites-reserve.md)
+- [A completion beside a failed drive copied its durable parts](bug-completion-copied-durable-parts.md)
+- [A completion was refused for a whole outage](bug-completion-refused-for-a-whole-outage.md)
+- [A large completion without control skipped its later stripes](bug-completion-without-control-skipped-stripes.md)
+- [Conditions confused empty and absent parameters, and x-amz-acl escaped the rules for ACLs](bug-conditions-followed-the-spelling.md)
+- [Correct replicas were reported as disagreeing](bug-correct-replicas-were-reported-as-disagreeing.md)
+- [A last stripe with corrupt headers on all drives was not reported](bug-corrupt-last-stripe-was-not-reported.md)
+- [One damaged PNG stopped the thumbnail worker of the manual](bug-damaged-image-stopped-the-thumbnail-worker.md)
+- [The dashboard hid some problems](bug-dashboard-hides-problems.md)
+- [A notification filter in URL encoding matched nothing](bug-encoded-filter-matched-nothing.md)
+- [Ended sessions worked again, and revoke-sessions missed assumed roles](bug-ended-session-revived.md)
+- [Some erased names remain](bug-erased-names-remain.md)
+- [A job that failed from its start had no lag](bug-failing-job-had-no-lag.md)
+- [Failing or slow keys stopped the copies and deletions of others](bug-failing-keys-stopped-their-partition.md)
+- [A full index stays full after its objects are deleted during a site outage](bug-full-index-stays-full.md) (open)
+- [A failed drive in a full site was never fully rebuilt](bug-full-site-was-not-rebuilt.md)
+- [A gap's bounds could end inside a character](bug-gap-bounds-cut-a-character.md)
+- [The guards approved the stop of a store's witnesses](bug-guards-approved-the-stop-of-witnesses.md)
+- [The guards counted gateways without the master key](bug-guards-counted-gateways-without-the-master-key.md)
+- [Health was ok with an expired S3 certificate](bug-health-ok-with-expired-certificate.md)
+- [`init` beside a restored authority wrote an unrelated master key](bug-init-wrote-an-unrelated-master-key.md)
+- [The expiry of inventories deleted files that a lifecycle rule kept](bug-inventory-expiry-ignored-rules.md)
+- [The inventory missed truncated shard files](bug-inventory-missed-truncated-shards.md)
+- [An upgraded cluster with large scopes never encrypted](bug-large-scopes-blocked-encryption.md)
+- [The larger of two sites moved the cluster time](bug-larger-site-moved-the-cluster-time.md)
+- [A late copy from an unversioned bucket became the current version](bug-late-copy-became-current.md)
+- [A later Deny stopped no background job](bug-later-deny-stopped-no-job.md)
+- [The listings of one access key starve the PUTs of other owners](bug-listings-starve-other-keys.md) (open)
+- [The lock of a freed version made every recovery fail](bug-lock-of-freed-version-blocked-recovery.md)
+- [Delete markers exhausted a full index, and stopped the cluster](bug-markers-exhausted-a-full-index.md)
+- [Runbooks omitted steps, and `progress` gave no reason for a wait](bug-misleading-runbooks.md)
+- [A jump of one node's monotonic clock dated writes in the future](bug-monotonic-jump-dated-writes-ahead.md)
+- [Moves filled the replacement of a failed drive](bug-moves-filled-the-replacement-drive.md)
+- [A new cluster appeared to have missed its erasure period](bug-new-cluster-appears-to-miss-erasure.md)
+- [A bucket that was created with Object Lock accepted unversioned writes](bug-new-lock-bucket-was-unversioned.md)
+- [The version ID null escaped a Deny](bug-null-version-escaped-a-deny.md)
+- [A map of any age authorized requests, and peers did not pass on revocations](bug-old-map-authorized-revoked-key.md)
+- [`quarantine_period=1M` meant one minute](bug-one-month-read-as-one-minute.md)
+- [One owner can take all 10,000 buckets](bug-one-owner-takes-all-buckets.md) (open)
+- [The only full index drive of a cell keeps growing until its store fails](bug-only-full-index-drive-keeps-growing.md) (open)
+- [The events that followed a new notification rule were dropped](bug-outdated-rules-dropped-events.md)
+- [The ages of overdue work started over with each control leader](bug-overdue-ages-restart-with-the-leader.md)
+- [The ages of overdue work start over when the new leader has restarted](bug-overdue-ages-restart-with-the-node.md) (open)
+- [A burst of downloads aborts admitted ones](bug-overload-aborts-admitted-downloads.md) (open)
+- [`permanent_witnesses` still needed an attestation](bug-permanent-witnesses-needed-an-attestation.md) (open)
+- [The manual's policy for phones let a user write keys that the erasure missed](bug-phone-policy-hid-keys-from-erasure.md)
+- [A rule with a prefix, or another spelling of the URL, stopped a replication](bug-prefix-or-url-stopped-a-replication.md)
+- [A purge with a stale map did not wait for the log](bug-purge-with-a-stale-map-skipped-the-log.md)
+- [A longer quarantine cut the retention of every feed to 5 s](bug-quarantine-cut-the-feed-retention.md)
+- [The quarantine could end while `undelete` ran](bug-quarantine-ended-during-undelete.md)
+- [A range of incomplete uploads never splits by size](bug-range-of-uploads-does-not-split.md) (open)
+- [An overloaded range is not shared between access keys](bug-range-overload-ignores-access-keys.md) (open)
+- [Rebalancing fills very small drives almost completely](bug-rebalancing-overfills-small-drives.md) (open)
+- [The return of a site filled the other two](bug-reencoding-filled-the-live-sites.md)
+- [Re-encoding after a site outage makes PUTs fail on limited links](bug-reencoding-starves-clients.md) (open)
+- [Copies that were refused contradicted the originals](bug-refused-copies-contradicted-the-originals.md)
+- [Faults of the backup that remain](bug-remaining-faults-of-the-backup.md) (open)
+- [A drive that was opened again had no inventory](bug-reopened-drive-had-no-inventory.md)
+- [Repair hid deleted extents from a recovery](bug-repair-hid-deleted-extents-from-recovery.md)
+- [A low repair rate prevented a seal](bug-repair-limit-prevented-a-seal.md)
+- [A recovery undid a repeated withdrawal, and the removal of a bucket's rules](bug-repeated-withdrawal-skipped-the-archive.md)
+- [A replication copied some versions twice](bug-replication-duplicated-versions.md)
+- [A requested scrub skipped extents that were quarantined meanwhile](bug-requested-scrub-skipped-quarantined-extents.md)
+- [Completions, feed readers and inventories exceed the memory limit](bug-requests-and-jobs-exceed-memory.md) (open)
+- [Some restarts with intact disks wait for an operator](bug-restarts-in-an-outage-need-attestation.md) (open)
+- [A restore changed non-ASCII metadata, and some headers stopped a copy](bug-restore-changed-metadata.md)
+- [One version kept a restore from the later ones of its key](bug-restore-failed-on-one-version.md)
+- [A restore returned the bytes of another key](bug-restore-returned-another-keys-bytes.md)
+- [A restore hid a client's upload, or undid its deletion](bug-restore-superseded-clients-writes.md)
+- [Restored index directories served old rows](bug-restored-index-directories-served-old-rows.md)
+- [A restored version lacked the default retention](bug-restored-version-lacked-default-retention.md)
+- [A resumed restore made an old version current](bug-restored-versions-were-replicated-back.md)
+- [Voters that resume from snapshots of their memory serve old rows](bug-resumed-voters-serve-old-rows.md) (open)
+- [A retention ended early by the error of the cluster time](bug-retention-ended-early-by-the-time-error.md)
+- [An overload does not end if the round trip rises during it](bug-rising-round-trip-prolongs-overload.md) (open)
+- [A copy onto itself reverted an acknowledged change of metadata](bug-self-copy-reverted-metadata.md)
+- [Short jumps of the clocks of successive control leaders add up](bug-short-clock-jumps-add-up.md) (open)
+- [A short outage of control delays lifecycle expiry by a day](bug-short-outage-delays-expiry-by-a-day.md) (open)
+- [A silent Kafka broker or a dead HTTP/2 connection stopped delivery](bug-silent-destination-stopped-delivery.md)
+- [Every range copies and loads the state of all buckets](bug-split-copies-other-buckets.md) (open)
+- [`Date` is old while a range cannot commit](bug-stale-date-without-commits.md) (open)
+- [`status` showed a new master key before it encrypted anything](bug-status-showed-a-key-before-its-use.md)
+- [STS accepted tokens that were no ID tokens of its audience](bug-sts-accepted-other-tokens.md)
+- [A deletion with suspended versioning never reached the backup](bug-suspended-deletion-stayed-in-the-backup.md)
+- [A reset of the cluster time gave a false fork](bug-time-reset-gave-a-false-fork.md)
+- [A step of the cluster time ended the deletion delay and the feed's retention](bug-time-step-ended-delays-and-retentions.md)
+- [mc mirror --watch copied nothing, and a copy onto itself with a storage class was refused](bug-two-client-headers-were-refused.md)
+- [Two buckets that replicated to each other undid a deletion](bug-two-way-replication-undid-a-deletion.md)
+- [`undelete` restored later versions or metadata than those of `--time`](bug-undelete-restored-later-versions-and-metadata.md)
+- [A deletion reached the backup although it was undone, or before its delay](bug-undone-deletion-reached-the-backup.md)
+- [Uploads were acknowledged below the durability rule](bug-uploads-acknowledged-below-the-rule.md)
+- [UTF-16 files and a cursor file with a byte order mark were refused](bug-utf-16-files-refused.md)
+- [`recover` lists the objects of a vanished output as deleted](bug-vanished-output-is-listed-as-deleted.md) (open)
+- [A new verification dropped the failed keys of the former one](bug-verification-dropped-failed-keys.md)
+- [A verification passed a backup that could not be read](bug-verification-passed-an-unreadable-backup.md)
+- [`admin jobs` showed the former verification as finished](bug-verification-showed-the-former-result.md)
+- [Control waited after a crash during the removal of voters](bug-wait-after-a-crash-during-removals.md)
+- [Some of the weakest extents are repaired after safer ones](bug-weakest-extents-wait-for-repair.md) (open)
+- [The list of drives to wipe named live drives](bug-wipe-list-names-live-drives.md)
+- [A written spare log extent counted as empty](bug-written-spare-counted-as-empty.md)
+- [A leader with a wrong time floor acknowledges a wrong date](bug-wrong-time-floor-is-not-checked.md) (open)
+- [An XML body does not wait for memory that unsigned requests hold](bug-xml-body-does-not-wait.md) (open)
 
 ## Design decisions
 
@@ -346,7 +459,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An ended retention was refused as locked](bug-ended-retention-was-refused-as-locked.md)
 - [An erasure was complete while names remained](bug-erasure-left-names-behind.md)
 - [A replication forgot a version that it had skipped](bug-replication-forgot-a-skipped-version.md)
-- [A late request reverts the tags of a replicated version](bug-late-request-reverts-replicated-tags.md) (open)
+- [A late request reverts the tags of a replicated version](bug-late-request-reverts-replicated-tags.md)
 - [A search for many extents never began](bug-large-index-search-never-began.md)
 - [Cluster identity](cluster-identity.md)
 - [Cluster time](cluster-time.md)
@@ -393,7 +506,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [Recovering the metadata from the data drives](metadata-recovery.md)
 - [The change log continues without control](spare-log-extents.md)
 - [A full cluster records its deletions in tombstones](extent-tombstones.md)
-- [Chaining the change log by digests](chained-log.md)
+- [Chain the change log by digests](chained-log.md)
 - [Nine voters, and how they change](nine-voters.md)
 - [Node authority](node-authority.md)
 - [Encryption between nodes](node-encryption.md)
@@ -478,3 +591,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The fault harnesses, and their results before release 0.5.0](fault-evidence.md)
 - [The changes of 0.5.0 in detail](changes-0.5.0.md)
 - [Measurements that the manual of earlier releases quoted](manual-measurements.md)
+- [Witnesses off the commit path](asynchronous-witnesses.md)
+- [A backup with explicit identities and proofs](backup-invariants.md)
+- [Limits of access that remain](limits-of-access.md)
+- [What a recovery cannot know](recovery-limits.md)
