@@ -114,12 +114,21 @@ func (h *backupHistory) getBestCopy(identity versionIdentity) *remoteVersion {
 }
 
 // sortBestCopies returns one copy of each source version, oldest first. No origin orders the versions of two source buckets.
-// A version follows those of other buckets whose copies arrived before its own, and before those of all newer ones of its bucket.
+// A version follows those of other buckets that arrived before itself, and before all newer ones of its bucket. It arrives
+// with its first copy, or with the last one that moves it.
 func (h *backupHistory) sortBestCopies() (sorted []*remoteVersion) {
 	positions := map[*remoteVersion]int{}
-	for _, version := range slices.Backward(h.listVersions()) {
-		if h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version {
-			sorted, positions[version] = append(sorted, version), len(sorted)
+	versions := h.listVersions()
+	for index, version := range slices.Backward(versions) {
+		if !h.isCopy(version) {
+			continue
+		}
+		best := h.getBestCopy(version.origin.versionIdentity)
+		if positions[best] == 0 || version.origin.isMoved {
+			positions[best] = len(versions) - index
+		}
+		if best == version {
+			sorted = append(sorted, version)
 		}
 	}
 	slices.SortStableFunc(sorted, func(a, b *remoteVersion) int {

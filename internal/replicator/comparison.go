@@ -26,6 +26,8 @@ type comparison struct {
 	isStale bool
 	// needsExplicitCopies is the result of mayHaveCopyOfOtherKey.
 	needsExplicitCopies bool
+	// movesVersion is origin.isMoved for the copy of the current version, which is the last of a comparison.
+	movesVersion bool
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
@@ -300,7 +302,7 @@ func (c *comparison) chooseOrigin(entry object.ListEntry) origin {
 	if isRestored {
 		source = *from.origin
 	}
-	source.followsGap = c.versionErr != nil
+	source.followsGap, source.isMoved = c.versionErr != nil, c.movesVersion
 	for identity, copies := range c.backup.copies {
 		for _, copied := range copies {
 			if identity == source.versionIdentity {

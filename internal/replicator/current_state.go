@@ -28,6 +28,11 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	if best == nil || c.isBeingRestored(entry) {
 		return nil
 	}
+	sorted := c.backup.sortBestCopies()
+	position := slices.Index(sorted, best)
+	c.movesVersion = c.writesExplicitOrigins() && slices.ContainsFunc(sorted[position+1:], func(later *remoteVersion) bool { // Another source has written the key.
+		return later.origin.bucketID != c.bucket.Id && later.origin.bucketID != best.origin.bucketID
+	})
 	if current.isDeleteMarker || !c.backup.isCopy(current) {
 		// With a replication in each direction, the target has clients of its own.
 		isTwoWay, err := c.target.replicatesTo(ctx, c.bucket.Name)
@@ -41,12 +46,8 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 		return c.repairCopy(ctx, entry, "the target alters the current version", true)
 	}
 	// A newer version that the source has deleted stays current until a deleter removes it.
-	sorted := c.backup.sortBestCopies()
-	position := slices.Index(sorted, best)
-	isOutdated := identity != best.origin.versionIdentity && (c.isListed[identity] || slices.Index(sorted, c.backup.getBestCopy(identity)) < position) ||
-		slices.ContainsFunc(sorted[position+1:], func(later *remoteVersion) bool { // Another source has written the key.
-			return later.origin.bucketID != c.bucket.Id && later.origin.bucketID != best.origin.bucketID
-		})
+	isOutdated := c.movesVersion ||
+		identity != best.origin.versionIdentity && (c.isListed[identity] || slices.Index(sorted, c.backup.getBestCopy(identity)) < position)
 	decisive, _ := c.backup.findDecisiveCopy()
 	if isOutdated || !current.isDurable() || c.backup.isDeleted() || c.backup.hasRecord(formatDeletedRecord(decisive)) {
 		return c.addCopy(ctx, entry, false)

@@ -47,6 +47,8 @@ type origin struct {
 	readMs int64
 	// revision exceeds that of every copy of the same version that this one supersedes.
 	revision uint64
+	// isMoved puts the version after those of other source buckets whose copies have arrived before this one.
+	isMoved bool
 }
 
 // computeDigest returns 48 bits of a hash, in digestLength characters.
@@ -65,6 +67,9 @@ func (o origin) String() string {
 	}
 	if o.revision != 0 {
 		text += " r" + strconv.FormatUint(o.revision, 10)
+	}
+	if o.isMoved {
+		text += " m"
 	}
 	if o.followsGap {
 		text += gapSuffix
@@ -95,6 +100,8 @@ func parseOrigin(value string) (_ *origin, remainder string) {
 			o.headerDigest = field[1:]
 		case field[0] == 't':
 			o.readMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
+		case field == "m":
+			o.isMoved = true
 		case field[0] == 'r':
 			o.revision, err = strconv.ParseUint(field[1:], 10, 64)
 		}

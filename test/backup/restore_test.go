@@ -191,6 +191,23 @@ func TestReturnedSourceHasTheCurrentVersions(t *testing.T) {
 	})
 }
 
+func TestNewCopyOfRestoredVersionKeepsItsPosition(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		restoredID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: new("key")}))(f).VersionId
+		f.putObject(bucket, "key", "2")
+		f.putObject(bucket, "key", "3")
+		f.moveReplication(source, bucket)
+		f.failRequests(http.StatusInternalServerError, func(r *http.Request) bool { return r.Method == http.MethodPut && r.URL.Query().Has("tagging") })
+		require(0, f.putTag(bucket, "key", restoredID, "new"))(f)
+		f.waitForRecoveryPoint()
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
+	})
+}
+
 func TestUndeletedRestoredVersionGetsItsOwnCopy(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.startVersionedReplication(0, false, withoutMarkers)
