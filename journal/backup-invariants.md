@@ -27,7 +27,7 @@ BACKUP_KEY=KEY BACKUP_SECRET=SECRET go test ./test/backup -timeout 0 -run Equals
 
 A seed takes about 25 s of one core. All three default seeds failed before the fixes. The test then found two faults of the new code, [a dropped header](bug-restore-changed-metadata.md) and
 [a repeated null marker](bug-undone-deletion-reached-the-backup.md). Two other failures were the model's own, which did not know that an undelete can repeat a write as a new version, as it does above a delete marker. The model now permits that repetition only if the source shows a new version ID or a null version.
-Models that tested the new code on real processes found nine more, which the entries describe.
+Models that tested the new code on real processes found ten more, which the entries describe.
 The test has no multipart upload, no lifecycle rule and no restore into the source. Its deletion delay exceeds the lateness of a request, as the default does; with a shorter one, a late copy can outlive its deletion.
 
 Of 129 further seeds, run while the code still changed, 126 passed. Two failed on the null marker, and one on a dial that outlived its test. 15 seeds passed against MinIO, and 6 against a second tristore.

@@ -25,7 +25,7 @@ An origin has a digest of its key. A key that the target cannot keep apart gets 
 - A key with an empty or a dot segment is first probed with CreateMultipartUpload, whose response has the name as the target understood it.
 - At MinIO, a key gets an alias if an object of the source or the target would hide it, or be hidden by it. A probe of version 2025-01-20 showed that even the prefix `a/` lists nothing while `a` exists.
 - A verification lists each key that it has copied first, and so finds any other normalization. Until then, a restore skips the misplaced copy and exits with 1.
-- A misplaced copy of release 0.5.0 has no digest. A restore recognizes it once a verification has written the alias of the key with the slashes, and the upgrade starts one at MinIO. The copy of a version that the source has deleted cannot be attributed. It is restored below the versions of the key without slashes, if the source still has both keys, and otherwise as that key's own. The first form knew only one slash, and left such a copy current; `TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent` shows both.
+- A misplaced copy of release 0.5.0 has no digest. A restore recognizes it once a verification has written the alias of the key with the slashes, and the upgrade starts one at MinIO. The copy of a version that the source has deleted cannot be attributed. It is restored below the versions of the key without slashes, if the source still has both keys, and otherwise as that key's own. The first form knew only one slash, and left such a copy current; `TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent` shows both. The second reordered the former copies after any explicit one, even a repair (`TestLaterKeyWithSlashReordersNoFormerCopy`). The origin now says that every version was copied again.
 
 The first form remembered for good that a name was a directory. A model that tested the fix on real processes emptied one, stored an object under its name, and lost all 20 later keys below it. A listing now counts only for the keys that the source had before it.
 It also found that an object `data/` of release 0.5.0 passed for proof that `data` is a directory. The listing now starts after it, and a verification checks the name of a key that it can list too.

@@ -26,7 +26,7 @@ type comparison struct {
 	isStale bool
 	// needsExplicitCopies is the result of mayHaveCopyOfOtherKey.
 	needsExplicitCopies bool
-	// movesVersion is origin.isMoved for the copy of the current version, which is the last of a comparison.
+	// movesVersion is origin.isMoved for the next copy.
 	movesVersion bool
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
 	restoredFrom  map[string]restoredFrom
@@ -81,6 +81,7 @@ func (c *comparison) run(ctx context.Context) (err error) {
 	if c.needsExplicitCopies, err = c.mayHaveCopyOfOtherKey(ctx); err != nil {
 		return err
 	}
+	c.movesVersion = c.needsExplicitCopies
 	c.indexDeletions()
 	c.doubtResumedDeletions()
 	if err := c.recordDoubtfulMarker(ctx); err != nil {

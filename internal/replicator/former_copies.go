@@ -46,7 +46,7 @@ func (c *comparison) mayHaveCopyOfOtherKey(ctx context.Context) (bool, error) {
 }
 
 // separateCopiesOfOtherKeys ignores the ambiguous copies that the alias of the key with leading slashes has too. The other
-// ones may be of its deleted versions, so they precede the key's explicit copies.
+// ones may be of its deleted versions, so they precede the explicit copies once a verification has given every version one.
 func (k *keyRestoration) separateCopiesOfOtherKeys(ctx context.Context) error {
 	direct := k.history.direct
 	for slashCount := 1; slashCount <= k.maxSlashCount && slices.ContainsFunc(direct, isAmbiguous); slashCount++ {
@@ -66,13 +66,13 @@ func (k *keyRestoration) separateCopiesOfOtherKeys(ctx context.Context) error {
 				isAliased[aliased.origin.versionIdentity] = true
 			}
 		}
-		hasExplicitCopy := slices.ContainsFunc(k.history.listVersions(), func(version *remoteVersion) bool { return k.history.isCopy(version) && !isAmbiguous(version) })
+		isRecopied := slices.ContainsFunc(k.history.listVersions(), func(version *remoteVersion) bool { return k.history.isCopy(version) && version.origin.isMoved })
 		for _, version := range direct {
 			switch {
 			case !isAmbiguous(version):
 			case isAliased[version.origin.versionIdentity]:
 				version.origin = nil
-			case len(isAliased) > 0 && hasExplicitCopy:
+			case len(isAliased) > 0 && isRecopied:
 				version.origin.incarnation, version.origin.number = 0, 0
 			}
 		}

@@ -47,7 +47,8 @@ type origin struct {
 	readMs int64
 	// revision exceeds that of every copy of the same version that this one supersedes.
 	revision uint64
-	// isMoved puts the version after those of other source buckets whose copies have arrived before this one.
+	// isMoved puts the version after those of other source buckets whose copies have arrived before this one, and after
+	// the copies that may be of another key.
 	isMoved bool
 }
 

@@ -136,6 +136,21 @@ func TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent(t *testing.T) {
 	})
 }
 
+func TestLaterKeyWithSlashReordersNoFormerCopy(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		// The first copy lacks a header, so the scan replaces only that one.
+		for number, header := range []http.Header{{"Cache-Control": {"no-store"}}, {}, {}} {
+			header.Set("Content-Type", "text/plain")
+			f.putFormerCopy("key", "key", f.putWithHeader(source, "key", fmt.Sprint(number), header), fmt.Sprint(number), number+1)
+		}
+		f.putObject(source, "/key", "other")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1", "2"}, "/key": {"other"}})
+	})
+}
+
 func TestExplicitOriginsWaitForTheirClusterVersion(t *testing.T) {
 	version := release.ExplicitOrigins - 1
 	limitVersion := func(_ int, environment *node.Environment) {
