@@ -1,0 +1,111 @@
+package backup_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/test/knownissue"
+)
+
+func TestSecondRestorationKeepsDeletionByVersionID(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["kept" "deleted"\]\], expected map\["key":\["kept"\]\]`})
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "key", "kept")
+		f.putObject(source, "key", "deleted")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		header, content := f.sendRequest(http.MethodGet, bucket, "key", "", "", nil)
+		if content != "deleted" {
+			f.t.Fatalf("the first restoration made %q current, expected the source's newest version", content)
+		}
+		f.deleteObject(bucket, "key", new(header.Get("X-Amz-Version-Id")))
+		f.restoreInto(bucket)
+		f.expectContents(bucket, map[string][]string{"key": {"kept"}})
+	})
+}
+
+func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the restored key k has \["content of k" "content of /k"\]`})
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putFormerCopy("k", "k", *f.putObject(source, "k", "content of k"), "content of k", 1)
+		versionID := f.putObject(source, "/k", "content of /k")
+		f.putFormerCopy("k", "/k", *versionID, "content of /k", 2)
+		f.deleteObject(source, "/k", versionID)
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.verify()
+		f.createBucket("restored")
+		f.restoreInto("restored") // It may report the copy whose key is unknown as a failure.
+		if history := f.readHistories("restored", describeContent)["k"]; !slices.Equal(history, []string{"content of k"}) {
+			f.t.Errorf("the restored key k has %q, expected only its own version", history)
+		}
+	})
+}
+
+func TestLateCopyDoesNotOutliveItsDeletion(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["deleted"\]\], expected map\[\]`})
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(10*time.Second, true, withoutMarkers)
+		lateRequests := f.delayRequests(http.MethodPut)
+		versionID := f.putObject(source, "key", "deleted")
+		sendLateRequest := <-lateRequests
+		f.interceptor.Store(nil)
+		f.waitForRecoveryPoint()
+		f.deleteObject(source, "key", versionID)
+		f.waitForJob("deletions", "the deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] > 0 })
+		if histories := f.readHistories(target, describeContent); len(histories["key"]) > 0 {
+			f.t.Fatalf("the target has %q before the late request, expected no copy", histories)
+		}
+		sendLateRequest()
+		f.expectContents(f.restore(), map[string][]string{})
+	})
+}
+
+func TestLongKeyThatNeedsAliasIsRestored(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the key of 627 bytes failed: .*its alias has 1025 bytes`})
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for _, length := range []int{626, 627} {
+			f.putObject(source, ("a//" + strings.Repeat("directory/", 63))[:length], "content")
+		}
+		for key, failure := range f.waitForRecoveryPoint().Failures {
+			f.t.Errorf("the key of %d bytes failed: %s", len(key), failure)
+		}
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestManySlowKeysDelayNoOther(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket target has map\[\], expected map\["\d+":\["fast"\]\]`})
+	runWithCluster(t, func(f *fixture) {
+		const slowKeyCount = 64
+		f.startVersionedReplication(0, false, withoutMarkers)
+		keys := f.listPartitionKeys(1 + slowKeyCount)
+		fastKey, slowKeys := keys[0], keys[1:]
+		var slowRequestCount atomic.Int32
+		f.failRequests(http.StatusGatewayTimeout, func(r *http.Request) bool {
+			if key, _ := parseTargetKey(r); r.Method != http.MethodPut || !slices.Contains(slowKeys, key) {
+				return false
+			}
+			slowRequestCount.Add(1)
+			timing.Sleep(r.Context(), 45*time.Second)
+			return true
+		})
+		f.putKeys(slowKeys, "slow")
+		f.waitForJob("replication", "the uploads of the slow keys", func(adminapi.Job) bool { return slowRequestCount.Load() >= slowKeyCount })
+		f.putObject(source, fastKey, "fast")
+		time.Sleep(10 * time.Second)
+		f.expectContents(target, map[string][]string{fastKey: {"fast"}})
+	})
+}
