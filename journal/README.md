@@ -430,6 +430,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A written spare log extent counted as empty](bug-written-spare-counted-as-empty.md)
 - [A leader with a wrong time floor acknowledges a wrong date](bug-wrong-time-floor-is-not-checked.md) (open)
 - [An XML body does not wait for memory that unsigned requests hold](bug-xml-body-does-not-wait.md) (open)
+- [A backup that two buckets have written in turn can restore an outdated version](bug-backup-is-wrong-after-a-failover.md) (open)
+- [A gateway refused PUTs for 2 s while only one site was full](bug-puts-were-refused-beside-one-full-site.md) (open)
 
 ## Design decisions
 
