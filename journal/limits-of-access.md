@@ -18,14 +18,19 @@ The three minutes after a metadata recovery are the same case: the last records 
 
 ## Any key without scopes can set a compliance retention
 
-On Amazon S3, `s3:*` includes `s3:PutObjectRetention` too, and nobody can shorten such a retention. A scope or a policy withholds the right, and a bucket has no retentions unless its owner enables Object Lock.
+On Amazon S3, `s3:*` includes `s3:PutObjectRetention` too, and its user guide says of such an object that "its retention mode can't be changed, and its retention period can't be shortened".
+A scope or a policy withholds the right, and a bucket has no retentions unless its owner enables Object Lock.
 
 ## A compromised gateway has every secret
 
 Signature Version 4 is a MAC, so whoever can verify a signature can also make one. A gateway must verify every key without a round trip, and while control is down.
 Keys that are derived for one day would only shorten the exposure, and the gateway also holds the master key, with which it reads every object. The remedy is the [runbook for a theft](../docs/incidents.md#after-the-theft-of-a-key).
 
-## One owner can create all 10,000 buckets
+## Lifecycle rules delete despite a Deny
 
-This is neither impossible to fix nor Amazon's behavior, whose limit applies to each account. Every node caches every bucket, so the total must stay bounded, and a lower limit for each owner would refuse what a cluster with one owner
-may do today. A quota that the operator sets is a new feature, and was not built. Only an administrator creates owners, and a key with scopes on named buckets, or with a policy, cannot create others.
+That is Amazon's behavior. Its user guide says: "You can't use a bucket policy to prevent deletions or transitions by an S3 Lifecycle rule. For example, even if your bucket policy denies all actions for all principals,
+your S3 Lifecycle configuration still functions as normal." Its reference of PutBucketLifecycleConfiguration advises denying `s3:PutLifecycleConfiguration`, as this manual does.
+
+## One owner could create all 10,000 buckets
+
+That was neither impossible to fix nor Amazon's behavior, and [is fixed](bug-one-owner-takes-all-buckets.md).

@@ -24,7 +24,7 @@ type budgetedBuckets struct {
 }
 
 func (b budgetedBuckets) AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error) {
-	if err := b.checkAddedBytes(countDocumentBytes(bucket)); err != nil {
+	if err := b.checkAddedBytes(bucket.Owner, countDocumentBytes(bucket)); err != nil {
 		return nil, err
 	}
 	return b.BucketTable.AddBucket(ctx, bucket)
@@ -52,19 +52,20 @@ func (b budgetedBuckets) checkGrowth(bucketID uint64, modify func(*clusterpb.Buc
 		return nil
 	}
 	modify(next)
-	return b.checkAddedBytes(countDocumentBytes(next) - countDocumentBytes(buckets[bucketID]))
+	return b.checkAddedBytes(next.Owner, countDocumentBytes(next)-countDocumentBytes(buckets[bucketID]))
 }
 
-func (b budgetedBuckets) checkAddedBytes(addedBytes int64) error {
+func (b budgetedBuckets) checkAddedBytes(owner string, addedBytes int64) error {
 	if addedBytes <= 0 {
 		return nil
 	}
-	totalBytes := addedBytes
+	var usage cluster.BucketUsage
+	usage.Add(addedBytes, true)
 	for _, bucket := range b.getMap().Buckets {
-		totalBytes += countDocumentBytes(bucket)
+		usage.Add(countDocumentBytes(bucket), bucket.Owner == owner)
 	}
-	if totalBytes > b.maxBytes {
-		return fmt.Errorf("the configurations would have %d bytes, and memory_limit allows %d: %w", totalBytes, b.maxBytes, cluster.ErrTooManyBuckets)
+	if !usage.FitsLimit(b.maxBytes) {
+		return fmt.Errorf("the configurations would have %d bytes, and memory_limit allows %d: %w", usage.ClusterTotal, b.maxBytes, cluster.ErrTooManyBuckets)
 	}
 	return nil
 }

@@ -85,7 +85,7 @@
 //     each for listings being read, listings being sent, other responses, XML request bodies, the keys of
 //     DeleteObjects, and the cache of records.
 //   - Every node holds the bucket configurations. A gateway refuses to add more than 1/16 of what exceeds 96 MiB, at
-//     most 32 MiB, but does not count changes in progress.
+//     most 32 MiB, plus the reserve of cluster.BucketUsage, but does not count changes in progress.
 //   - Storage: 1/4, at most 256 MiB, for the repacker's stripes, and 1/16, at most 48 MiB, for each of its plans, of
 //     which there are two from 1 GiB on.
 //   - A reader of all slots of a damaged stripe takes up to 128 MiB.

@@ -91,6 +91,12 @@ const FreedQuarantines = Release060
 // AdoptedProtection exempts the versioning and the object lock that a recovery adopts from the limit of all buckets.
 const AdoptedProtection = Release060
 
+// OwnerReserves lets an owner with few buckets exceed the limits on the number and the bytes of all buckets.
+const OwnerReserves = Release060
+
+// OwnBucketRows adds the flags of a split and of a checksum request that drop the group-local rows of other ranges' buckets.
+const OwnBucketRows = Release060
+
 // LoggedTimeEpochs adds the time epoch and the time of the write to change sets and manifests.
 const LoggedTimeEpochs = Release060
 

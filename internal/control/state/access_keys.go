@@ -13,7 +13,7 @@ import (
 // MaxActiveKeys limits the access keys that are not revoked, because every node caches them.
 const MaxActiveKeys = 10_000
 
-// maxScopeBytes limits the encoded scopes, policies, roles and revoked subjects of all access keys. With maxBucketBytes, it leaves 12 MiB of the map's
+// maxScopeBytes limits the encoded scopes, policies, roles and revoked subjects of all access keys. With maxBucketBytes and its reserve, it leaves 8.8 MiB of the map's
 // message for the keys' other fields and the topology.
 const maxScopeBytes = 20 << 20
 

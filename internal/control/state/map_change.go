@@ -13,7 +13,8 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// MaxBucketCount limits the undeleted buckets, because every node caches all of them.
+// MaxBucketCount limits the undeleted buckets, because every node caches all of them. This limit and the next have
+// the reserve of cluster.BucketUsage.
 const MaxBucketCount = 10_000
 
 // maxBucketBytes limits the encoded size of all buckets, with their CORS documents and the entries of
@@ -145,11 +146,28 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 			return reject(controlpb.Result_INVALID, "a change that creates bucket %q has %d buckets, expected 1", next.Name, len(changed))
 		case current.FindBucket(next.Name) != nil:
 			return reject(controlpb.Result_BUCKET_EXISTS, "bucket %q", next.Name)
-		case current.CountBuckets() >= MaxBucketCount:
+		case current.CountBuckets() >= MaxBucketCount && !fitsLimit(current, countBucketsAfterCreation(current, next.Owner), MaxBucketCount):
 			return reject(controlpb.Result_TOO_MANY_BUCKETS, "the limit is %d", MaxBucketCount)
 		}
 	}
 	return nil
+}
+
+func countBucketsAfterCreation(current *cluster.Map, owner string) (usage cluster.BucketUsage) {
+	usage.Add(1, true)
+	for _, bucket := range current.Buckets {
+		if bucket.State != clusterpb.Bucket_DELETED {
+			usage.Add(1, bucket.Owner == owner)
+		}
+	}
+	return usage
+}
+
+func fitsLimit(current *cluster.Map, usage cluster.BucketUsage, limit int64) bool {
+	if current.StoredVersion() < release.OwnerReserves {
+		return usage.ClusterTotal <= limit
+	}
+	return usage.FitsLimit(limit)
 }
 
 // checkBucketBytes never refuses a deletion, a change that adds no bytes, or the record that a committed configuration is applied.
@@ -174,12 +192,13 @@ func checkBucketBytes(current *cluster.Map, changed []*clusterpb.Bucket) *contro
 	if addedBytes <= 0 {
 		return nil
 	}
-	totalBytes := addedBytes
+	var usage cluster.BucketUsage
+	usage.Add(int64(addedBytes), true)
 	for _, bucket := range current.Buckets {
-		totalBytes += bucket.SizeVT()
+		usage.Add(int64(bucket.SizeVT()), slices.ContainsFunc(changed, func(next *clusterpb.Bucket) bool { return next.Owner == bucket.Owner }))
 	}
-	if totalBytes > maxBucketBytes {
-		return reject(controlpb.Result_TOO_MANY_BUCKETS, "the buckets would have %d bytes, and the limit is %d", totalBytes, maxBucketBytes)
+	if !fitsLimit(current, usage, maxBucketBytes) {
+		return reject(controlpb.Result_TOO_MANY_BUCKETS, "the buckets would have %d bytes, and the limit is %d", usage.ClusterTotal, maxBucketBytes)
 	}
 	return nil
 }
