@@ -3,6 +3,7 @@ package clock
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,10 +40,16 @@ func TestCopyReportsTheStoredTimeAfterAChangeOfLeader(t *testing.T) {
 				// The copy sends its commit after two round trips of 20 ms.
 				pauseTimer := time.AfterFunc(46*time.Millisecond, func() { f.Network.Pause(f.ListNodeIDs(leaderIndex)[0]) })
 				copied := f.SendRequest(gatewayIndex, http.MethodPut, test.key, "", "X-Amz-Copy-Source", testcluster.Bucket+"/source", "X-Amz-Metadata-Directive", "REPLACE")
-				// The copy can end before a pause begins. A pause after the loop would never end, and the HEAD would wait forever.
+				// A pause after the loop would never end, and the HEAD would wait forever.
 				pauseTimer.Stop()
 				losesResponse.Store(false)
 				synctest.Wait()
+				if !slices.ContainsFunc(f.ListReplicaHolders(node.IndexStoreDirectory), func(nodeIndex int) bool {
+					status, _ := f.FindHost(nodeIndex, node.IndexStoreDirectory).Status(fixture.FirstGroupID)
+					return status.IsLeader && nodeIndex != leaderIndex
+				}) {
+					t.Errorf("the copy ended before another node had replaced the leader, node %d", leaderIndex)
+				}
 				for _, nodeID := range f.ListNodeIDs(f.ListNodes()...) {
 					f.Network.Resume(nodeID)
 				}
