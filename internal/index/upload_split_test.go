@@ -9,11 +9,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indextest"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestRangeOfIncompleteUploadsSplitsBySize(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the range of uploads has \d+ bytes and has not split`})
 	const maxBytes, secondCount, uploadsPerSecond = 128 << 10, 60, 20
 	options := indextest.Options{Settings: func(settings *clusterpb.Settings) { settings.RangeMaxBytes = maxBytes }}
 	runFixture(t, options, func(f *fixture) {

@@ -14,7 +14,7 @@ const maxBisectionSteps = 64
 // A shorter split key may miss the target by one part in sizeToleranceDivisor.
 const sizeToleranceDivisor = 256
 
-// FindKeyAtSize returns a prefix of the key of an object or of a history, above the first of its kind, below which
+// FindKeyAtSize returns a prefix of the key of an object, a history or an upload, above the first of its kind, below which
 // the range has about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
 func FindKeyAtSize(view View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	keys := GetSpan(view.Descriptor())
@@ -23,6 +23,7 @@ func FindKeyAtSize(view View, targetBytes uint64, estimateBytesBelow func(key []
 	for _, rows := range []keyedRows{
 		{makeObjectSpan(keys), MakeObjectKey, func(rowKey []byte) []byte { return bytes.Clone(rowKey[1:]) }},
 		{makeHistorySpan(keys), makeHistoryPrefix, parseTerminatedKey},
+		{makeUploadSpan(keys), makeUploadsPrefix, parseTerminatedKey},
 	} {
 		key, err := rows.bisectBySize(view, targetBytes, estimateBytesBelow)
 		if err != nil {
