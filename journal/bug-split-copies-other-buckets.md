@@ -1,19 +1,39 @@
-# Every range copies and loads the state of all buckets
-
-**This bug is open.**
+# Every range copied and loaded the state of all buckets
 
 ## Found
 
-By a model that tested the limits of release 0.5.0 on real processes. No fix was attempted.
+By a model that tested the limits of release 0.5.0 on real processes.
 
 ## Symptom
 
-With 1,200 buckets, an empty range took 218 KB, and a split stalled PUTs for 3 s. Deleted buckets count too.
+With 1,200 buckets, an empty range took 218 KB, and a split stalled PUTs for 3 s. Deleted buckets counted too.
 
 ## Cause
 
-`applySplit` copies every group-local row of the parent to each child, including the markers and configurations of buckets that have no key in the child. `rangestate.Load` then reads all markers.
+`applySplit` copied every group-local row of the parent to each child, including the markers, configurations and outbox states of buckets that have no key in the child. `rangestate.Load` then read all of them.
 
-## Test
+## Fix
 
-`TestSplitCopiesNoStateOfOtherBuckets` is expected to fail. It counts the rows, and does not measure the stall.
+A row of a bucket that does not overlap a range is *foreign* to it. No command and no read uses one, because each checks first that the range owns its key.
+
+- A range loads no foreign row. That needs no cluster version, so the memory is released at the first start of this release.
+- From cluster version 7, a split copies no foreign row, and the parent drops its own.
+- The comparison of a range's replicas drops the foreign rows that release 0.5.0 or a recovery has left, so they leave the drives within `audit_period`.
+- A range with the state of more than 2,000 buckets splits between buckets. Otherwise the last range of a hot bucket would own all later buckets, and move their rows in each of its splits.
+
+The parent's load used to clear the outbox hints of the buckets that it had lost. It no longer sees those buckets, so it now removes their hints by key. Otherwise the archiver would poll them forever.
+
+| Option | Verdict |
+| --- | --- |
+| Key the rows by their bucket, outside the group's local rows | Rejected. A bucket with several ranges needs a row in each, and checkpoints and the change log of 0.5.0 have the present keys. |
+| Load each row on its first use | Rejected. It bounds neither the split nor, in a range that is used, the memory. |
+| Drop the old copies by a command of the state machine | Rejected. The change log would get one deletion for each bucket and range, because it cannot express a span of local rows. |
+
+## Cost
+
+One more range for about every 1,000 configured or deleted buckets. The marker of a deleted bucket stays forever in its own range, because it refuses the writes of a gateway with an old map.
+
+## Tests
+
+`TestSplitCopiesNoStateOfOtherBuckets`, `TestComparisonDropsTheStateOfOtherBucketsThatAnEarlierReleaseCopied`, `TestRangeWithManyBucketsSplitsBetweenThem` and `TestSplitRemovesTheOutboxHintOfAnotherBucket`.
+On nine processes with three cores, the run with 1,200 buckets took 24 KB for each range, and its slowest PUT 0.19 s.

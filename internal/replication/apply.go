@@ -217,7 +217,11 @@ func (a *applier) applyHostCommand(entry *raftpb.Entry) {
 	case *pb.HostCommand_Marker:
 		a.applyMarker(entry, operation.Marker)
 	case *pb.HostCommand_ChecksumRequest:
-		a.commitHostCommand(entry, a.newHostCommandBatch())
+		batch := a.newHostCommandBatch()
+		if operation.ChecksumRequest.DropsForeignRows {
+			r.host.dropForeignRows(batch)
+		}
+		a.commitHostCommand(entry, batch)
 		r.comparer.startChecksum(operation.ChecksumRequest)
 	default:
 		failStoreOnError(fmt.Errorf("entry %d of group %d has an unknown operation", entry.GetIndex(), r.groupID))

@@ -80,6 +80,11 @@ type Config struct {
 	AllowsFollowerCommits bool
 	// DelegatesSnapshots, if set, reports whether a leader may let a follower in the recipient's site send a snapshot.
 	DelegatesSnapshots func() bool
+	// ListForeignLocalSpans returns the keys of the group-local rows that a group never uses, as ascending, nonempty and disjoint
+	// spans. They depend only on the keys of the descriptor. It must be equal on all hosts.
+	ListForeignLocalSpans func(*Descriptor) []Span
+	// DropsForeignLocalRows, if set, reports whether a leader may make its splits and consistency checks drop those rows.
+	DropsForeignLocalRows func() bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -80,7 +80,7 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 		r.comparer.checksumResults[checkID] = results
 	})
 	defer h.inbox.postTask(func() { delete(r.comparer.checksumResults, checkID) })
-	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id, StartsHistoryDigest: true}
+	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id, StartsHistoryDigest: true, DropsForeignRows: h.config.mayDropForeignRows()}
 	// The command expects no generation, because a replica with a wrong descriptor would skip it.
 	command := &pb.HostCommand{Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
 	if err := h.executeHostCommand(ctx, groupID, command); err != nil {

@@ -61,7 +61,7 @@ func (g *groupLoader) planSplit(descriptor *Descriptor, children []SplitChild) (
 	case len(children) == 0:
 		return nil, fmt.Errorf("split of group %d has no children", r.groupID)
 	}
-	split, previousKey := &pb.Split{}, r.descriptor.StartKey
+	split, previousKey := &pb.Split{DropsForeignRows: h.config.mayDropForeignRows()}, r.descriptor.StartKey
 	for i, child := range children {
 		if bytes.Compare(child.StartKey, previousKey) <= 0 || !r.descriptor.ContainsKey(child.StartKey) {
 			return nil, fmt.Errorf("split key %q of group %d is not in (%q, %q)", child.StartKey, r.groupID, previousKey, r.descriptor.EndKey)
@@ -97,14 +97,12 @@ func (a *applier) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		children[i].inheritVerification(r, batch)
 		children[i].applier.parentTerms = a.listTermStarts(entry.GetIndex())
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
+		h.copyLocalRows(batch, r.groupID, descriptor, split.DropsForeignRows)
 	}
-	failStoreOnError(h.store.ScanLocal(r.groupID, func(key, value []byte) error {
-		for _, child := range children {
-			batch.Set(logstore.MakeLocalRowKey(child.groupID, key), value)
-		}
-		return nil
-	}))
 	batch.SetDescriptor(parent)
+	if split.DropsForeignRows {
+		h.dropForeignRows(batch)
+	}
 	a.commitHostCommand(entry, batch)
 	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
 		// The batch holds this replica's vote for itself, which must be durable before it leads.

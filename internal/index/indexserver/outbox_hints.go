@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -31,9 +32,7 @@ func (t *outboxHintTable) SetPendingOutbox(rangeID, bucketID uint64, pending *in
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if pending == nil {
-		if delete(t.hints[bucketID], rangeID); len(t.hints[bucketID]) == 0 {
-			delete(t.hints, bucketID)
-		}
+		t.removeHint(rangeID, bucketID)
 		return
 	}
 	if t.hints == nil {
@@ -47,6 +46,23 @@ func (t *outboxHintTable) SetPendingOutbox(rangeID, bucketID uint64, pending *in
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
+	}
+}
+
+// RemoveForeignOutboxes implements rangestate.OutboxListener.
+func (t *outboxHintTable) RemoveForeignOutboxes(rangeID uint64, keys indexkey.Span) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for bucketID, hints := range t.hints {
+		if hint, found := hints[rangeID]; found && !keys.Contains(hint.pending.Anchor) {
+			t.removeHint(rangeID, bucketID)
+		}
+	}
+}
+
+func (t *outboxHintTable) removeHint(rangeID, bucketID uint64) {
+	if delete(t.hints[bucketID], rangeID); len(t.hints[bucketID]) == 0 {
+		delete(t.hints, bucketID)
 	}
 }
 

@@ -139,11 +139,13 @@ func Open(config Config) (*Server, error) {
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s}, AllowsFollowerCommits: true,
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
-		ListWitnessNodes:   config.ListWitnessNodes,
-		KeepsWitnesses:     config.KeepsWitnesses,
-		AsyncWitnesses:     config.AsyncWitnesses,
-		DelegatesSnapshots: func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
-		MaxProposalWait:    maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
+		ListWitnessNodes:      config.ListWitnessNodes,
+		KeepsWitnesses:        config.KeepsWitnesses,
+		ListForeignLocalSpans: rangestate.ListForeignLocalSpans,
+		DropsForeignLocalRows: func() bool { return config.Source.Map().Supports(release.OwnBucketRows) },
+		AsyncWitnesses:        config.AsyncWitnesses,
+		DelegatesSnapshots:    func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
+		MaxProposalWait:       maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)

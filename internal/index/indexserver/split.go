@@ -14,11 +14,16 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
 const blockedByIndivisibleSize = "the range exceeds range_max_bytes, but has too few objects to divide"
+
+// maxBucketsPerRange bounds the configured and the deleted buckets of a range. Each replica keeps their state in
+// memory, and a split copies and loads it on the event loop.
+const maxBucketsPerRange = 2000
 
 var errSplitInProgress = fmt.Errorf("another split is in progress: %w", replication.ErrOverloaded)
 
@@ -137,8 +142,37 @@ func (s *Server) startSplitByLoad(active *activeRange, plan *splitpolicy.Plan, r
 	})
 }
 
-// splitBySize divides a range that exceeds maxBytes into ranges of about half that size.
+// findKeysByBucketCount returns the first keys of buckets that divide a range with the state of over maxBucketsPerRange.
+func (s *Server) findKeysByBucketCount(descriptor *replication.Descriptor) (keys [][]byte, err error) {
+	if !s.config.Source.Map().Supports(release.OwnBucketRows) { // Every child would get the state of all buckets.
+		return nil, nil
+	}
+	view, err := s.host.ReadLocal(descriptor.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	bucketIDs, err := rangestate.ListBucketsWithState(view)
+	if len(bucketIDs) <= maxBucketsPerRange {
+		return nil, err
+	}
+	rangeCount := min(2*len(bucketIDs)/maxBucketsPerRange, splitpolicy.MaxRangeCount)
+	for i := 1; i < rangeCount; i++ {
+		keys = append(keys, indexkey.BucketSpan(bucketIDs[i*len(bucketIDs)/rangeCount]).Start)
+	}
+	return keys, nil
+}
+
+// splitBySize divides a range that exceeds maxBytes or maxBucketsPerRange into ranges of about half that size.
 func (s *Server) splitBySize(ctx context.Context, active *activeRange, descriptor *replication.Descriptor, maxBytes uint64) error {
+	rates, _ := active.describe()
+	bucketKeys, err := s.findKeysByBucketCount(descriptor)
+	if err != nil {
+		return err
+	}
+	if len(bucketKeys) > 0 {
+		return s.split(ctx, descriptor, splitRequest{keys: bucketKeys, reason: indexpb.SplitRecord_SIZE, rates: rates})
+	}
 	size, err := s.host.EstimateDiskUsage(descriptor)
 	if err != nil || size <= maxBytes {
 		return err
@@ -151,7 +185,6 @@ func (s *Server) splitBySize(ctx context.Context, active *activeRange, descripto
 		active.setSplitBlockedReason(blockedByIndivisibleSize)
 		return nil
 	}
-	rates, _ := active.describe()
 	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE, rates: rates})
 }
 

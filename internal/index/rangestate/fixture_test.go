@@ -101,10 +101,15 @@ func (r *testReplica) splitAt(key []byte) *testReplica {
 	r.descriptor.EndKey = key
 	r.descriptor.Generation++
 	child.descriptor.Generation = r.descriptor.Generation
-	r.requireNoError(r.ScanLocal(nil, func(key, value []byte) error {
+	r.requireNoError(r.ScanLocalSpan(replication.Span{End: []byte{0xff}}, func(key, value []byte) error {
 		child.SetLocal(key, value)
 		return nil
 	}))
+	for _, replica := range []*testReplica{r, child} {
+		for _, span := range ListForeignLocalSpans(replica.descriptor) {
+			r.requireNoError(replica.writes.DeleteRange(replica.makeLocalKey(span.Start), replica.makeLocalKey(span.End), nil))
+		}
+	}
 	child.restart()
 	return child
 }
@@ -190,8 +195,8 @@ func (r *testReplica) Scan(span replication.Span, visit func(key, value []byte) 
 	return errors.Join(err, iterator.Close())
 }
 
-func (r *testReplica) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
-	return r.Scan(makePrefixSpan(r.makeLocalKey(prefix)), func(key, value []byte) error {
+func (r *testReplica) ScanLocalSpan(span replication.Span, visit func(key, value []byte) error) error {
+	return r.Scan(replication.Span{Start: r.makeLocalKey(span.Start), End: r.makeLocalKey(span.End)}, func(key, value []byte) error {
 		return visit(bytes.TrimPrefix(key, r.makeLocalKey(nil)), value)
 	})
 }

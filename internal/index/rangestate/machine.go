@@ -64,9 +64,9 @@ func Load(view View) (*Machine, error) {
 	if err := m.outboxes.load(view); err != nil {
 		return nil, err
 	}
-	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
+	return m, scanBucketRows(view, localBucketMarker, func(bucketID uint64, row []byte) error {
 		marker := new(indexpb.BucketMarker)
-		m.markers[indexkey.BucketID(rowKey[1:])] = marker
+		m.markers[bucketID] = marker
 		return indexpb.DecodeRow(row, marker)
 	})
 }

@@ -32,8 +32,8 @@ type outbox struct {
 }
 
 func (t *outboxTable) load(view View) error {
-	return view.ScanLocal([]byte{localOutbox}, func(rowKey, row []byte) error {
-		return indexpb.DecodeRow(row, &t.addOutbox(indexkey.BucketID(rowKey[1:])).state)
+	return scanBucketRows(view, localOutbox, func(bucketID uint64, row []byte) error {
+		return indexpb.DecodeRow(row, &t.addOutbox(bucketID).state)
 	})
 }
 

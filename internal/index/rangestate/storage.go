@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -17,7 +18,7 @@ type rowReader interface {
 // View is a point-in-time state of a range. Its methods are specified by replication.View.
 type View interface {
 	rowReader
-	ScanLocal(prefix []byte, visit func(key, value []byte) error) error
+	ScanLocalSpan(span replication.Span, visit func(key, value []byte) error) error
 }
 
 // Batch holds the writes of consecutive commands of a range. Its methods are specified by replication.Batch.
@@ -38,10 +39,12 @@ type ResultListener interface {
 	FindResultHandler(rangeID, writerID uint64) func(CommandResult)
 }
 
-// OutboxListener learns of each state of an outbox, shortly before views include it. Its method must not block.
+// OutboxListener learns of each state of an outbox, shortly before views include it. Its methods must not block.
 type OutboxListener interface {
 	// SetPendingOutbox gets nil if nothing is pending.
 	SetPendingOutbox(rangeID, bucketID uint64, pending *indexpb.PendingOutbox)
+	// RemoveForeignOutboxes reports that the range has only keys.
+	RemoveForeignOutboxes(rangeID uint64, keys indexkey.Span)
 }
 
 // StoredResult is a result that is final for its mutation: the range repeats its status for every later attempt.
@@ -56,6 +59,7 @@ func NewStateMachine(view *replication.View, listener ResultListener, outboxList
 	if err != nil {
 		return nil, err
 	}
+	outboxListener.RemoveForeignOutboxes(view.Descriptor().GroupId, GetSpan(view.Descriptor()))
 	for bucketID := range machine.outboxes.byBucketID {
 		outboxListener.SetPendingOutbox(view.Descriptor().GroupId, bucketID, machine.describeOutbox(view.Descriptor(), bucketID))
 	}

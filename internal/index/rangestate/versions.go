@@ -28,9 +28,9 @@ func (s *versionState) load(view View) error {
 		return err
 	}
 	s.configurations = make(map[uint64]*indexpb.BucketConfiguration)
-	return view.ScanLocal([]byte{localConfiguration}, func(rowKey, row []byte) error {
+	return scanBucketRows(view, localConfiguration, func(bucketID uint64, row []byte) error {
 		configuration := new(indexpb.BucketConfiguration)
-		s.configurations[indexkey.BucketID(rowKey[1:])] = configuration
+		s.configurations[bucketID] = configuration
 		return indexpb.DecodeRow(row, configuration)
 	})
 }

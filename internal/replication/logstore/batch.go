@@ -11,7 +11,7 @@ import (
 // writes. Keys and values are copied.
 //
 // Rows are keys of the shared Pebble store inside Application.RowSpans; a split divides them.
-// Group-local rows have a key space per group; a split copies them to every child.
+// Group-local rows have a key space per group; a split copies them to every child to which they are not foreign.
 type Batch struct {
 	database   *pebble.DB
 	writes     *pebble.Batch

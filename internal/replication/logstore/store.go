@@ -143,11 +143,6 @@ func (s *Store) Scan(span Span, visit func(key, value []byte) error) error {
 	return scanSpan(s.newIterator, span, visit)
 }
 
-// ScanLocal is scan for all group-local rows of groupID.
-func (s *Store) ScanLocal(groupID uint64, visit func(key, value []byte) error) error {
-	return scanLocalRows(s.newIterator, groupID, nil, visit)
-}
-
 // OpenView returns a view of the latest state. The caller ensures that the rows belong to descriptor.
 func (s *Store) OpenView(descriptor *Descriptor) (*View, error) {
 	if s.Err() != nil || !s.Acquire() {

@@ -44,9 +44,12 @@ func (v *View) Scan(span Span, visit func(key, value []byte) error) error {
 	return scanSpan(v.NewIterator, span, visit)
 }
 
-// ScanLocal is Scan for the group-local rows whose keys start with prefix.
-func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
-	return scanLocalRows(v.NewIterator, v.descriptor.GroupId, prefix, visit)
+// ScanLocalSpan is Scan for group-local rows.
+func (v *View) ScanLocalSpan(span Span, visit func(key, value []byte) error) error {
+	groupID := v.descriptor.GroupId
+	return v.Scan(Span{Start: MakeLocalRowKey(groupID, span.Start), End: MakeLocalRowKey(groupID, span.End)}, func(key, value []byte) error {
+		return visit(key[GroupPrefixLength:], value)
+	})
 }
 
 // Close releases the view.
@@ -78,12 +81,6 @@ func scanSpan(newIterator iteratorFactory, span Span, visit func(key, value []by
 		}
 	}
 	return iterator.Error()
-}
-
-func scanLocalRows(newIterator iteratorFactory, groupID uint64, prefix []byte, visit func(key, value []byte) error) error {
-	return scanSpan(newIterator, MakePrefixSpan(MakeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
-		return visit(key[GroupPrefixLength:], value)
-	})
 }
 
 // LoadAppliedPosition returns the position of the last entry that the view's rows include.

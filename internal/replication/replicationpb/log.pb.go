@@ -501,10 +501,12 @@ func (*HostCommand_ChecksumRequest) isHostCommand_Operation() {}
 func (*HostCommand_Marker) isHostCommand_Operation() {}
 
 type Split struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Children      []*Split_Child         `protobuf:"bytes,1,rep,name=children,proto3" json:"children,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Children []*Split_Child         `protobuf:"bytes,1,rep,name=children,proto3" json:"children,omitempty"`
+	// The parent and the children keep no group-local row that is foreign to them. It needs release.OwnBucketRows.
+	DropsForeignRows bool `protobuf:"varint,2,opt,name=drops_foreign_rows,json=dropsForeignRows,proto3" json:"drops_foreign_rows,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -542,6 +544,13 @@ func (x *Split) GetChildren() []*Split_Child {
 		return x.Children
 	}
 	return nil
+}
+
+func (x *Split) GetDropsForeignRows() bool {
+	if x != nil {
+		return x.DropsForeignRows
+	}
+	return false
 }
 
 type Reconfiguration struct {
@@ -648,8 +657,10 @@ type ChecksumRequest struct {
 	RequesterReplicaId uint64                 `protobuf:"varint,2,opt,name=requester_replica_id,json=requesterReplicaId,proto3" json:"requester_replica_id,omitempty"`
 	// The first such entry starts the history digest of a group from a release before 0.3.0.
 	StartsHistoryDigest bool `protobuf:"varint,3,opt,name=starts_history_digest,json=startsHistoryDigest,proto3" json:"starts_history_digest,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The replicas first drop the foreign rows that an earlier split or a recovery has left. It needs release.OwnBucketRows.
+	DropsForeignRows bool `protobuf:"varint,4,opt,name=drops_foreign_rows,json=dropsForeignRows,proto3" json:"drops_foreign_rows,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChecksumRequest) Reset() {
@@ -699,6 +710,13 @@ func (x *ChecksumRequest) GetRequesterReplicaId() uint64 {
 func (x *ChecksumRequest) GetStartsHistoryDigest() bool {
 	if x != nil {
 		return x.StartsHistoryDigest
+	}
+	return false
+}
+
+func (x *ChecksumRequest) GetDropsForeignRows() bool {
+	if x != nil {
+		return x.DropsForeignRows
 	}
 	return false
 }
@@ -799,9 +817,10 @@ const file_internal_replication_replicationpb_log_proto_rawDesc = "" +
 	"\fconfirmation\x18\x05 \x01(\v2\".tristore.replication.ConfirmationH\x00R\fconfirmation\x12R\n" +
 	"\x10checksum_request\x18\x06 \x01(\v2%.tristore.replication.ChecksumRequestH\x00R\x0fchecksumRequest\x12\x18\n" +
 	"\x06marker\x18\a \x01(\fH\x00R\x06markerB\v\n" +
-	"\toperation\"\xb3\x01\n" +
+	"\toperation\"\xe1\x01\n" +
 	"\x05Split\x12=\n" +
-	"\bchildren\x18\x01 \x03(\v2!.tristore.replication.Split.ChildR\bchildren\x1ak\n" +
+	"\bchildren\x18\x01 \x03(\v2!.tristore.replication.Split.ChildR\bchildren\x12,\n" +
+	"\x12drops_foreign_rows\x18\x02 \x01(\bR\x10dropsForeignRows\x1ak\n" +
 	"\x05Child\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12*\n" +
@@ -810,11 +829,12 @@ const file_internal_replication_replicationpb_log_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\v2\x1d.tristore.replication.ReplicaR\breplicas\x12&\n" +
 	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\"&\n" +
 	"\fConfirmation\x12\x16\n" +
-	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\"\x92\x01\n" +
+	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\"\xc0\x01\n" +
 	"\x0fChecksumRequest\x12\x19\n" +
 	"\bcheck_id\x18\x01 \x01(\x06R\acheckId\x120\n" +
 	"\x14requester_replica_id\x18\x02 \x01(\x04R\x12requesterReplicaId\x122\n" +
-	"\x15starts_history_digest\x18\x03 \x01(\bR\x13startsHistoryDigestBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\x15starts_history_digest\x18\x03 \x01(\bR\x13startsHistoryDigest\x12,\n" +
+	"\x12drops_foreign_rows\x18\x04 \x01(\bR\x10dropsForeignRowsBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_log_proto_rawDescOnce sync.Once

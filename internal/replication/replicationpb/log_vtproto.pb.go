@@ -235,6 +235,7 @@ func (m *Split) CloneVT() *Split {
 		return (*Split)(nil)
 	}
 	r := new(Split)
+	r.DropsForeignRows = m.DropsForeignRows
 	if rhs := m.Children; rhs != nil {
 		tmpContainer := make([]*Split_Child, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +307,7 @@ func (m *ChecksumRequest) CloneVT() *ChecksumRequest {
 	r.CheckId = m.CheckId
 	r.RequesterReplicaId = m.RequesterReplicaId
 	r.StartsHistoryDigest = m.StartsHistoryDigest
+	r.DropsForeignRows = m.DropsForeignRows
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -675,6 +677,9 @@ func (this *Split) EqualVT(that *Split) bool {
 			}
 		}
 	}
+	if this.DropsForeignRows != that.DropsForeignRows {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -759,6 +764,9 @@ func (this *ChecksumRequest) EqualVT(that *ChecksumRequest) bool {
 		return false
 	}
 	if this.StartsHistoryDigest != that.StartsHistoryDigest {
+		return false
+	}
+	if this.DropsForeignRows != that.DropsForeignRows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1265,6 +1273,16 @@ func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsForeignRows {
+		i--
+		if m.DropsForeignRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Children) > 0 {
 		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Children[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1401,6 +1419,16 @@ func (m *ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DropsForeignRows {
+		i--
+		if m.DropsForeignRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.StartsHistoryDigest {
 		i--
@@ -1647,6 +1675,9 @@ func (m *Split) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DropsForeignRows {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1696,6 +1727,9 @@ func (m *ChecksumRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequesterReplicaId))
 	}
 	if m.StartsHistoryDigest {
+		n += 2
+	}
+	if m.DropsForeignRows {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2760,6 +2794,26 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsForeignRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsForeignRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3067,6 +3121,26 @@ func (m *ChecksumRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsHistoryDigest = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsForeignRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsForeignRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
