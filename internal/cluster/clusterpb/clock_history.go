@@ -10,7 +10,9 @@ const (
 	MaxUnrecordedTime = 2 * time.Minute
 	// RetentionMargin is added to the period of every retention. It covers a jump of the control leader's monotonic clock
 	// that is too short to detect, and the age of the history in a gateway that has no measured time of its own yet.
-	RetentionMargin   = 2 * time.Second
+	RetentionMargin = 2 * time.Second
+	// MaxMeasuredLead is how far such jumps can put a leader's measured time ahead of the one that the nodes carry.
+	MaxMeasuredLead   = 2 * RetentionMargin
 	maxClockStepCount = 32
 )
 
@@ -20,6 +22,11 @@ func (h *ClockHistory) GetOffsetMs() int64 {
 		return 0
 	}
 	return h.Steps[len(h.Steps)-1].OffsetMs
+}
+
+// GetReachedMeasuredMs returns a measured time that has passed even if the leader that wrote h was ahead, or zero.
+func (h *ClockHistory) GetReachedMeasuredMs() int64 {
+	return max(h.GetMeasuredMs()-MaxMeasuredLead.Milliseconds(), 0)
 }
 
 // DiscountSteps returns the time with which to compare a stored time plus period, in place of now. Whatever has reached

@@ -90,8 +90,7 @@ type Client struct {
 	clock     *control.Clock
 	jumps     jumpDetector
 	siteTimes atomic.Pointer[siteTimes]
-	// measuredOriginNs is the leader's last measured time minus the boot clock at its arrival, or zero.
-	measuredOriginNs atomic.Int64
+	measured  control.MeasuredTimeCarrier
 	// maxMeasuredClock carries an upper bound of the measured time. It uses the monotonic clock, so that it jumps together with clock.
 	maxMeasuredClock *control.Clock
 	// needsMapSource is set from the timeout of a call to the leader, until a response shows that the map is current.

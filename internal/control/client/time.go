@@ -95,9 +95,7 @@ func (c *Client) ListSiteTimes() (times []time.Time) {
 func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
 	request.WallTimeNs, request.BootClockNs = c.clock.ReadWallClock().UnixNano(), new(int64(c.config.BootClock()))
 	request.ClusterTimeNs, request.TimeEpoch = c.clock.ReadWithEpoch()
-	if originNs := c.measuredOriginNs.Load(); originNs != 0 {
-		request.MeasuredTimeNs = originNs + *request.BootClockNs
-	}
+	request.MeasuredTimeNs = c.measured.ReadNs(time.Duration(*request.BootClockNs))
 	bootTimeNs := request.WallTimeNs - *request.BootClockNs
 	if request.ClusterTimeNs == 0 || control.AreClocksClose(request.WallTimeNs, request.ClusterTimeNs) {
 		c.bootTimeNs.Store(bootTimeNs)
@@ -108,7 +106,8 @@ func (c *Client) sampleClocks(request *controlpb.HeartbeatRequest) {
 // acceptTime applies the times that the leader read after sentAt.
 func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
 	if response.MeasuredTimeNs != 0 {
-		c.measuredOriginNs.Store(response.MeasuredTimeNs - int64(c.config.BootClock()))
+		bootClock := c.config.BootClock()
+		c.measured.Accept(response.MeasuredTimeNs, time.Since(sentAt), bootClock)
 	}
 	switch roundTrip := time.Since(sentAt); {
 	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.

@@ -22,6 +22,8 @@ const (
 //
 // A new leader continues from the stored value, or from the later one that the nodes of two sites have carried since the
 // previous leader. The time in which fewer nodes run is lost, which can only delay the end of a retention.
+//
+// The leader's monotonic clock only extrapolates the time. Neither the record nor the nodes take that part, so a jump ends with the term.
 type measuredClock struct {
 	// originNs is the measured time minus stepDetector.clock, or zero if no leader has recorded a measured time.
 	originNs int64
@@ -34,6 +36,8 @@ type measuredClock struct {
 	suspectUntil time.Time
 	// trustedNs is the measured time before that jump.
 	trustedNs int64
+	// confirmedNs is the value at the start of the term, or a later one that the nodes of two sites have reported.
+	confirmedNs int64
 }
 
 func (c measuredClock) isSuspect() bool { return time.Now().Before(c.suspectUntil) }
@@ -56,7 +60,7 @@ func limitMeasuredTime(m *cluster.Map, heartbeat *controlpb.HeartbeatRequest) in
 
 // startMeasuredClock continues from measuredNs, which may be zero. Like the next functions, it needs the mutex.
 func (s *timeSource) startMeasuredClock(measuredNs int64) {
-	s.measured = measuredClock{startedAt: time.Now()}
+	s.measured = measuredClock{startedAt: time.Now(), confirmedNs: measuredNs}
 	s.setMeasuredTime(measuredNs)
 }
 
@@ -82,6 +86,14 @@ func (s *timeSource) readTrustedMeasuredNs(pause time.Duration) int64 {
 	return max(s.readMeasuredNs()-int64(pause), 0)
 }
 
+// confirmMeasuredTime updates confirmedNs, and returns the time by which retentions end. That leads confirmedNs by at most their margin.
+func (s *timeSource) confirmMeasuredTime(m *cluster.Map) int64 {
+	reportedNs := chooseClusterTime(s.listSiteClocks(m, func(sample clockSample) int64 { return sample.measuredNs }), s.measured.confirmedNs)
+	trustedNs := s.readTrustedMeasuredNs(0)
+	s.measured.confirmedNs = min(max(s.measured.confirmedNs, reportedNs), trustedNs)
+	return min(trustedNs, s.measured.confirmedNs+int64(clusterpb.RetentionMargin))
+}
+
 // resumeMeasuredTime adopts the measured time of the nodes, until all have reported or maxTimeRecordAge has passed.
 func (s *timeSource) resumeMeasuredTime(m *cluster.Map) {
 	currentNs := s.readMeasuredNs()
@@ -98,7 +110,7 @@ func (s *timeSource) isMeasuredTimeDue(m *cluster.Map, timeNs int64) bool {
 		return false
 	}
 	if s.readMeasuredNs() == 0 {
-		s.setMeasuredTime(timeNs)
+		s.startMeasuredClock(timeNs)
 		s.measured.isFinal = true
 	}
 	history := m.Header.ClockHistory

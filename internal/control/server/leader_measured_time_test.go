@@ -10,6 +10,18 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
+// readMeasuredMs returns the measured time by which retentions end.
+func (m timeModel) readMeasuredMs() int64 {
+	_, measuredMs := m.buildTimeRecord(m.clusterMap)
+	return measuredMs
+}
+
+// buildExactHeartbeat returns a heartbeat in which every clock shows now.
+func buildExactHeartbeat(now time.Time) *controlpb.HeartbeatRequest {
+	nowNs := now.UnixNano()
+	return &controlpb.HeartbeatRequest{WallTimeNs: nowNs, BootClockNs: &nowNs, ClusterTimeNs: nowNs, MeasuredTimeNs: nowNs}
+}
+
 // Virtual time is the leader's monotonic clock, so the clocks of the nodes lag behind it after the jump.
 func TestJumpOfTheLeadersMonotonicClockAddsNoMeasuredTime(t *testing.T) {
 	t.Run("with heartbeats", func(t *testing.T) { checkMonotonicClockJump(t, 0) })
@@ -27,19 +39,21 @@ func checkMonotonicClockJump(t *testing.T, silentRoundCount int) {
 			for roundIndex := range silentRoundCount + 20 {
 				m.clusterMap.Header.ClockHistory = m.updateTime(m.clusterMap, true)
 				trueTime := time.Now().Add(-lag)
-				for _, measuredMs := range []int64{m.buildTimeRecord().MeasuredMs, m.clusterMap.Header.ClockHistory.MeasuredMs} {
+				for _, measuredMs := range []int64{m.readMeasuredMs(), m.clusterMap.Header.ClockHistory.MeasuredMs} {
 					if lead := time.UnixMilli(measuredMs).Sub(trueTime); lead > time.Second {
 						t.Fatalf("the measured time is %v ahead, expected at most 1s", lead)
 					}
 				}
 				for nodeID := range m.clusterMap.Nodes {
 					if roundIndex >= silentRoundCount {
-						m.recordHeartbeat(m.clusterMap, nodeID, &controlpb.HeartbeatRequest{WallTimeNs: trueTime.UnixNano(), BootClockNs: new(trueTime.UnixNano())})
+						heartbeat := buildExactHeartbeat(trueTime)
+						heartbeat.ClusterTimeNs = m.ReadNs() // The nodes follow the cluster time of the leader.
+						m.recordHeartbeat(m.clusterMap, nodeID, heartbeat)
 					}
 				}
 				time.Sleep(membershipInterval)
 			}
-			if delay := time.Since(time.UnixMilli(m.buildTimeRecord().MeasuredMs)) - lag; delay > time.Second {
+			if delay := time.Since(time.UnixMilli(m.readMeasuredMs())) - lag; delay > time.Second {
 				t.Fatalf("the measured time is %v behind, expected at most 1s", delay)
 			}
 		}
@@ -56,13 +70,13 @@ func TestRecordKeepsTheMeasuredTimeAfterAPauseOfTheLeader(t *testing.T) {
 		m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-time.Minute))
 		m.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
 		m.runFor(t, 10*time.Second, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
-			return &controlpb.HeartbeatRequest{WallTimeNs: now.UnixNano(), BootClockNs: new(now.UnixNano())}
+			return buildExactHeartbeat(now)
 		})
-		expectedMs := m.buildTimeRecord().MeasuredMs
+		expected, _ := m.buildTimeRecord(m.clusterMap)
 		for range 2 {
 			time.Sleep(maxMeasuredPause + time.Second)
-			if actualMs := m.buildTimeRecord().MeasuredMs; actualMs != expectedMs {
-				t.Fatalf("the record has the measured time %d ms, expected %d ms", actualMs, expectedMs)
+			if actual, _ := m.buildTimeRecord(m.clusterMap); actual.MeasuredMs != expected.MeasuredMs || actual.MeasuredMs == 0 {
+				t.Fatalf("the record has the measured time %d ms, expected %d ms", actual.MeasuredMs, expected.MeasuredMs)
 			}
 		}
 	})
@@ -78,10 +92,9 @@ func TestNewLeaderAdoptsNoMeasuredTimeThatItsPredecessorHasSuperseded(t *testing
 		header.ClockHistory.MeasuredMs, header.ClockHistory.MeasuredOffsetMs = measured.UnixMilli(), lostTime.Milliseconds()
 		m.startMeasuredClock(measured.UnixNano())
 		m.runFor(t, 5*time.Second, 0, func(_ uint32, now time.Time) *controlpb.HeartbeatRequest {
-			nowNs := now.UnixNano()
-			return &controlpb.HeartbeatRequest{WallTimeNs: nowNs, BootClockNs: &nowNs, ClusterTimeNs: nowNs, MeasuredTimeNs: nowNs}
+			return buildExactHeartbeat(now)
 		})
-		if lag := time.Since(time.UnixMilli(m.buildTimeRecord().MeasuredMs)); (lag - lostTime).Abs() > maxMeasuredOffsetError {
+		if lag := time.Since(time.UnixMilli(m.readMeasuredMs())); (lag - lostTime).Abs() > maxMeasuredOffsetError {
 			t.Errorf("the measured time is %v behind, expected %v", lag, lostTime)
 		}
 	})

@@ -143,9 +143,8 @@ func (s *timeSource) discardTimeAfterPause() {
 		}
 		s.DiscardTime()
 		clear(s.samples)
-		measuredNs := s.readTrustedMeasuredNs(pause)
 		s.steps = newStepDetector()
-		s.startMeasuredClock(measuredNs)
+		s.startMeasuredClock(s.measured.confirmedNs)
 		s.recordedAt, s.resumesAt, s.firstVoteAt = now, now.Add(queuedHeartbeatTimeout), time.Time{}
 	} else if pause > maxMeasuredPause && s.measured.originNs != 0 {
 		s.measured.trustedNs = s.readTrustedMeasuredNs(pause)

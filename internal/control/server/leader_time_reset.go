@@ -51,7 +51,8 @@ func (l *leader) resetTime(ctx context.Context, request *controlpb.ResetTimeRequ
 
 // readTime returns the cluster time, or fails while the leader does not know it.
 func (l *leader) readTime(context.Context, *controlpb.StatusRequest) (*controlpb.TimeRecord, error) {
-	record := l.timeSource.buildTimeRecord()
+	record, measuredMs := l.timeSource.buildTimeRecord(l.getMap())
+	record.MeasuredMs = measuredMs
 	if record.TimeMs == 0 || record.MeasuredMs == 0 {
 		return nil, errors.New("the control leader does not know the cluster time")
 	}

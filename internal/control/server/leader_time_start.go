@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	timeRecordInterval = 2 * time.Second
+	// timeRecordInterval plus a heartbeat interval is the measured time that a crash of all nodes loses.
+	timeRecordInterval = time.Second
 	// maxTimeRecordAge is how far the cluster time can be beyond its record while control has a quorum. A leader without
 	// a time waits at most this long for nodes that have kept it, so the record plus the wait is never in the future.
-	maxTimeRecordAge = 2 * timeRecordInterval
+	maxTimeRecordAge = 4 * time.Second
 	// minRunningNodeCount keeps the monotonic clock of one node from setting the first time.
 	minRunningNodeCount = 2
 )
@@ -26,7 +27,7 @@ const (
 // runTimeRecords stores the cluster time, so that a restart with clocks that are behind does not step it back.
 func (l *leader) runTimeRecords(ctx context.Context) {
 	for recordedMs := int64(0); ; {
-		record := l.timeSource.buildTimeRecord()
+		record, _ := l.timeSource.buildTimeRecord(l.getMap())
 		isDue := cluster.Duration(record.TimeMs-recordedMs).Abs() >= timeRecordInterval-control.RetryInterval
 		if record.TimeMs != 0 && isDue && l.getMap().Supports(release.TimeRecords) {
 			if _, err := l.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RecordTime{RecordTime: record}}); err == nil {
@@ -39,15 +40,16 @@ func (l *leader) runTimeRecords(ctx context.Context) {
 	}
 }
 
-// buildTimeRecord returns a record in which an unknown time is zero.
-func (s *timeSource) buildTimeRecord() *controlpb.TimeRecord {
+// buildTimeRecord returns the record to store, and the present measured time. An unknown time is zero.
+func (s *timeSource) buildTimeRecord(m *cluster.Map) (record *controlpb.TimeRecord, measuredMs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardTimeAfterPause()
 	nowNs, timeEpoch := s.ReadWithEpoch()
+	measuredMs = time.Duration(s.confirmMeasuredTime(m)).Milliseconds()
 	return &controlpb.TimeRecord{
-		TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch, MeasuredMs: time.Duration(s.readTrustedMeasuredNs(0)).Milliseconds(),
-	}
+		TimeMs: time.Duration(nowNs).Milliseconds(), TimeEpoch: timeEpoch, MeasuredMs: time.Duration(s.measured.confirmedNs).Milliseconds(),
+	}, measuredMs
 }
 
 // loadTimeSource sets l.timeSource. The local map must include the commands of earlier terms.

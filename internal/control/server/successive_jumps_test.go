@@ -1,45 +1,103 @@
 package server
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/release"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
-// Virtual time is the monotonic clock of each leader, so the clocks of the nodes lag behind it by the sum of the jumps.
-// Each leader loses its term right after its jump. A retention ends early if the measured time leads by more than the margin.
+// jumpModel runs successive leaders with the same nodes. Virtual time is the monotonic clock of each leader, so the true
+// time lags behind it by the sum of the jumps.
+type jumpModel struct {
+	timeModel
+	t        *testing.T
+	lag      time.Duration
+	carriers [cluster.SiteCount]control.MeasuredTimeCarrier
+}
+
+func (j *jumpModel) readTrueTime() time.Time { return time.Now().Add(-j.lag) }
+
+func (j *jumpModel) startTerm() {
+	var measuredMs int64
+	if j.timeSource != nil {
+		record, _ := j.buildTimeRecord(j.clusterMap)
+		measuredMs = max(record.MeasuredMs, j.clusterMap.Header.ClockHistory.GetReachedMeasuredMs())
+	}
+	j.timeModel = newTimeModel(control.NewClock(time.Now), 0, j.readTrueTime().Add(-time.Minute))
+	j.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
+	j.startMeasuredClock(int64(cluster.Duration(measuredMs)))
+}
+
+func (j *jumpModel) runRounds(roundCount int) {
+	for range roundCount {
+		j.clusterMap.Header.ClockHistory = j.updateTime(j.clusterMap, true)
+		for nodeID := range j.clusterMap.Nodes {
+			heartbeat, response, carrier := buildExactHeartbeat(j.readTrueTime()), new(controlpb.MapResponse), &j.carriers[nodeID-1]
+			bootClock := time.Duration(heartbeat.GetBootClockNs()) - time.Hour
+			heartbeat.MeasuredTimeNs = carrier.ReadNs(bootClock)
+			j.recordHeartbeat(j.clusterMap, nodeID, heartbeat)
+			if j.reportTime(response); response.MeasuredTimeNs != 0 {
+				carrier.Accept(response.MeasuredTimeNs, 0, bootClock)
+			}
+		}
+		j.checkLead()
+		time.Sleep(membershipInterval)
+	}
+}
+
+// jump advances the monotonic clock of the leader, too little for it to detect.
+func (j *jumpModel) jump(length time.Duration) {
+	time.Sleep(length)
+	j.lag += length
+	j.checkLead()
+}
+
+func (j *jumpModel) measureLead() time.Duration {
+	return time.UnixMilli(j.readMeasuredMs()).Sub(j.readTrueTime())
+}
+
+// checkLead fails if a retention could end early.
+func (j *jumpModel) checkLead() {
+	if lead := j.measureLead(); lead > clusterpb.RetentionMargin {
+		j.t.Fatalf("the measured time is %v ahead after jumps of %v, expected at most %v", lead, j.lag, clusterpb.RetentionMargin)
+	}
+}
+
 func TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the measured time is \S+ ahead after the jumps of 3 leaders`})
-	synctest.Test(t, func(t *testing.T) {
-		const jump, leaderCount = 1500 * time.Millisecond, 3
-		var lag time.Duration
-		var measuredMs int64
-		for leaderIndex := range leaderCount + 1 {
-			m := newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-time.Minute))
-			m.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
-			m.startMeasuredClock(measuredMs * int64(time.Millisecond))
-			for range 40 {
-				m.clusterMap.Header.ClockHistory = m.updateTime(m.clusterMap, true)
-				trueNs := time.Now().Add(-lag).UnixNano()
-				for nodeID := range m.clusterMap.Nodes {
-					m.recordHeartbeat(m.clusterMap, nodeID, &controlpb.HeartbeatRequest{WallTimeNs: trueNs, BootClockNs: &trueNs, ClusterTimeNs: trueNs, MeasuredTimeNs: trueNs})
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, runTerm := range map[string]func(*jumpModel){
+		"the term ends with the jump":     func(j *jumpModel) { j.runRounds(40); j.jump(1500 * time.Millisecond) },
+		"the nodes receive the jump":      func(j *jumpModel) { j.runRounds(20); j.jump(1500 * time.Millisecond); j.runRounds(20) },
+		"the jump precedes any heartbeat": func(j *jumpModel) { j.jump(1900 * time.Millisecond); j.runRounds(20) },
+		"no heartbeat follows the jump":   func(j *jumpModel) { j.jump(1900 * time.Millisecond) },
+		"random jumps": func(j *jumpModel) {
+			j.runRounds(random.IntN(12))
+			j.jump(time.Duration(random.IntN(1500)) * time.Millisecond)
+			j.runRounds(random.IntN(12))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				j := &jumpModel{t: t}
+				j.startTerm()
+				j.runRounds(20)
+				for range 20 {
+					j.startTerm()
+					runTerm(j)
 				}
-				time.Sleep(membershipInterval)
-			}
-			if leaderIndex < leaderCount {
-				time.Sleep(jump)
-				lag += jump
-			}
-			measuredMs = m.buildTimeRecord().MeasuredMs
-		}
-		if lead := time.UnixMilli(measuredMs).Sub(time.Now().Add(-lag)); lead > clusterpb.RetentionMargin {
-			t.Errorf("the measured time is %v ahead after the jumps of %d leaders, expected at most %v", lead, leaderCount, clusterpb.RetentionMargin)
-		}
-	})
+				j.startTerm()
+				j.runRounds(20)
+				if lead := j.measureLead(); lead.Abs() > 2*maxClockSampleDelay {
+					t.Errorf("the measured time is %v ahead under a leader without a jump, expected at most %v in either direction", lead, 2*maxClockSampleDelay)
+				}
+			})
+		})
+	}
 }

@@ -18,7 +18,7 @@ func ReadTimeRecord(reader Reader, header *clusterpb.Header) (*controlpb.TimeRec
 	}
 	if history := header.ClockHistory; history != nil {
 		record.TimeMs = max(record.TimeMs, history.ElapsedMs+history.GetOffsetMs()-control.MaxClockDifference.Milliseconds())
-		record.MeasuredMs = max(record.MeasuredMs, history.MeasuredMs)
+		record.MeasuredMs = max(record.MeasuredMs, history.GetReachedMeasuredMs())
 	}
 	return record, nil
 }

@@ -15,7 +15,7 @@ func NewRetention(mode clusterpb.RetentionMode, until, now time.Time, history *c
 
 // NewRecordedReading returns an instant that has passed, whatever the caller's clock now shows. It can be a minute old.
 func NewRecordedReading(now time.Time, history *clusterpb.ClockHistory) *ClockReading {
-	return &ClockReading{TimeMs: min(now.UnixMilli(), history.GetMeasuredMs()+history.GetMeasuredOffsetMs()), MeasuredMs: history.GetMeasuredMs()}
+	return &ClockReading{TimeMs: min(now.UnixMilli(), history.GetMeasuredMs()+history.GetMeasuredOffsetMs()), MeasuredMs: history.GetReachedMeasuredMs()}
 }
 
 // AllowsDeletion reports whether a version with the lock l, which may be nil, can be deleted once reached has passed.
