@@ -2,19 +2,17 @@ package object
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/release"
 )
 
-const (
-	// closingDelay is how long after the end of a second the writes of a busy range have closed it. An earlier read
-	// leaves the second open, and so needs no commit. See journal/final-write-times.md.
-	closingDelay = 250 * time.Millisecond
-	// closingTimeout bounds the delay of a read while its range commits nothing.
-	closingTimeout = 2 * time.Second
-)
+// ClosingDelay is how long after the end of a second the writes of a busy range have closed it. An earlier read
+// leaves the second open, and so needs no commit. See journal/final-write-times.md.
+const ClosingDelay = 250 * time.Millisecond
 
 // isSecondClosed reports whether no later write of the key can have the second of version, or an earlier one.
 func (s *Store) isSecondClosed(version index.VersionRead) bool {
@@ -29,28 +27,29 @@ func (s *Store) isSecondClosed(version index.VersionRead) bool {
 //
 // A write gets its time before its commit, which can stall while reads still return its predecessor. So the reader raises the
 // range's time floor past the second of version, and reads once more. A stalled write either precedes that commit in the log,
-// and the second read returns it, or follows it and is raised to the floor. A read does not depend on a write, though:
-// if either step fails, or the key is deleted meanwhile, the result is version with its second open.
-func (s *Store) CloseSecond(ctx context.Context, version *Object, readTime time.Time) *Object {
-	floor := readTime.Add(-closingDelay).Truncate(time.Second)
+// and the second read returns it, or follows it and is raised to the floor. The error is that of the commit or of the
+// second read, as for Get. version is then still a valid result, with its second open.
+func (s *Store) CloseSecond(ctx context.Context, version *Object, readTime time.Time) (*Object, error) {
+	floor := readTime.Add(-ClosingDelay).Truncate(time.Second)
 	if version.IsSecondClosed || !version.Modified.Before(floor) {
-		return version
+		return version, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, closingTimeout)
-	defer cancel()
 	address := version.address
-	if s.config.Index.AdvanceTime(ctx, address.toKey(), s.config.Source.Map().Header.Epoch, floor.UnixMilli()) != nil {
-		return version
+	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
+		err := s.config.Index.AdvanceTime(ctx, address.toKey(), s.config.Source.Map().Header.Epoch, floor.UnixMilli())
+		if errors.Is(err, index.ErrOutcomeUnknown) { // The commit changes no object, so the client can repeat its read.
+			return fmt.Errorf("%w: close the second of the object: %s", index.ErrUnavailable, err.Error())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	read, err := s.readVersion(ctx, address, nil)
-	if err != nil || read.Object.IsDeleteMarker {
-		return version
+	if err != nil {
+		return nil, err
 	}
 	// The replica has every earlier write of the key, but need not have applied the commit above.
 	read.TimeFloorMs = max(read.TimeFloorMs, floor.UnixMilli())
-	closed, err := s.newObject(ctx, address, read)
-	if err != nil {
-		return version
-	}
-	return closed
+	return s.newReadResult(ctx, address, read)
 }

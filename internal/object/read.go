@@ -37,6 +37,11 @@ func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*i
 	if err != nil {
 		return nil, err
 	}
+	return s.newReadResult(ctx, address, read)
+}
+
+// newReadResult is newObject with a *DeleteMarkerError for a delete marker.
+func (s *Store) newReadResult(ctx context.Context, address Address, read index.VersionRead) (*Object, error) {
 	version, err := s.newObject(ctx, address, read)
 	if err != nil {
 		return nil, err

@@ -68,7 +68,9 @@ func (h *keyHistory) checkCurrentVersion() *object.Object {
 	if err != nil {
 		h.t.Fatal(err)
 	}
-	current = h.node.Store.CloseSecond(h.t.Context(), current, readTime)
+	if closed, err := h.node.Store.CloseSecond(h.t.Context(), current, readTime); err == nil {
+		current = closed
+	}
 	for versionID, date := range h.closedDates {
 		if versionID != current.VersionID && !current.IsModifiedSince(date) {
 			h.t.Fatalf("version %+v is unmodified since %v, the date of version %s", current.Info, date, versionID)

@@ -1,30 +1,55 @@
 package s3
 
 import (
+	"context"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/timing"
 )
 
-// maxDateOffset is how far a date can be from the cluster time and still count as the present.
-const maxDateOffset = time.Minute
+const (
+	// maxDateOffset is how far a date can be from the cluster time and still count as the present.
+	maxDateOffset = time.Minute
+	// closingTimeout bounds the delay of a read of a recent version while its range commits nothing.
+	closingTimeout = 2 * time.Second
+)
 
 func formatHTTPDate(date time.Time) string { return date.UTC().Format(http.TimeFormat) }
 
-// closeSecond is object.Store.CloseSecond at the start of the request. A local clock must not move a range's time floor.
-func (r *request) closeSecond(version *object.Object) *object.Object {
-	if version.IsSecondClosed || r.isTimeConfirmed != nil && !r.isTimeConfirmed() {
-		return version
+// closeSecond is object.Store.CloseSecond at the start of the request.
+//
+// While the second is open, Date is the date of version, and SDKs sign their next requests by it. A recent version is
+// therefore served even if its range commits nothing, and an older one is not.
+func (r *request) closeSecond(version *object.Object) (*object.Object, error) {
+	if version.IsSecondClosed {
+		return version, nil
 	}
-	return r.store.CloseSecond(r.ctx, version, r.now().Add(-time.Since(r.startTime)))
+	now, isTimeConfirmed := r.now(), r.isTimeConfirmed == nil || r.isTimeConfirmed()
+	readTime := now.Add(-time.Since(r.startTime))
+	if now.Sub(version.Modified) <= maxDateOffset-closingTimeout {
+		if !isTimeConfirmed {
+			return version, nil
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, closingTimeout)
+		defer cancel()
+		if closed, err := r.store.CloseSecond(ctx, version, readTime); err == nil {
+			return closed, nil
+		}
+		return version, nil
+	}
+	if !isTimeConfirmed { // A local clock must not move a range's time floor, but the second of version has ended after one more.
+		timing.Sleep(r.ctx, time.Second)
+		readTime = version.Modified.Add(time.Second + object.ClosingDelay)
+	}
+	return r.store.CloseSecond(r.ctx, version, readTime)
 }
 
 // setLastModified also sets Date. A Date after Last-Modified tells the client that no later version has that date
 // (RFC 9110, section 8.8.2.2), so the two are equal while the second is open.
 //
-// SDKs adjust their signing time by Date, unless the response has Age. So Date is never far ahead, and has Age if it is far behind.
+// SDKs adjust their signing time by Date, so it is never far ahead. closeSecond keeps it from being far behind.
 func (r *request) setLastModified(info *object.Info) {
 	modified := formatHTTPDate(info.Modified)
 	r.setHeader("Last-Modified", modified)
@@ -34,9 +59,6 @@ func (r *request) setLastModified(info *object.Info) {
 		r.setHeader("Date", formatHTTPDate(now))
 	case lead > 0 || !info.IsSecondClosed:
 		r.setHeader("Date", modified)
-		if age := -lead; age > maxDateOffset {
-			r.setHeader("Age", strconv.FormatInt(int64(age/time.Second), 10))
-		}
 	}
 }
 

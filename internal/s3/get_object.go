@@ -77,10 +77,12 @@ func (r *request) expectsWholeBody() bool {
 
 // getConditionally returns the object unless a precondition fails. isNotModified means that the response must be a 304.
 func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, isNotModified bool, err error) {
-	if current, err = get(r.ctx, r.address()); err != nil {
+	if current, err = get(r.ctx, r.address()); err == nil {
+		current, err = r.closeSecond(current)
+	}
+	if err != nil {
 		return nil, false, r.describeAbsentVersion(err)
 	}
-	current = r.closeSecond(current)
 	status := r.getReadConditions(&current.Info).evaluate(&current.Info)
 	if status == http.StatusPreconditionFailed {
 		return nil, false, errPreconditionFailed

@@ -106,7 +106,9 @@ func TestClosingASecondReturnsAPutThatCommittedAfterTheFirstRead(t *testing.T) {
 		if written := <-delayed; written.Status != http.StatusOK || first.Size != int64(len("cached")) || first.IsSecondClosed {
 			t.Fatalf("the PUT returned %d and the first read %+v, expected 200 and the replaced object with an open second", written.Status, first.Info)
 		}
-		if closed := store.CloseSecond(t.Context(), first, readTime); closed.Size != int64(len("delayed")) {
+		closed, err := store.CloseSecond(t.Context(), first, readTime)
+		fixture.RequireNoError(t, err)
+		if closed.Size != int64(len("delayed")) {
 			t.Errorf("CloseSecond returned %+v, expected the object of the delayed PUT", closed.Info)
 		}
 	})

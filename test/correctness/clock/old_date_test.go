@@ -2,20 +2,22 @@ package clock
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
 
 // The SDK signs with the time in the last Date. It does not retry a HEAD that gets 403, because that has no error code.
-func TestOldDateOfAnOpenSecondLeavesTheSigningTimeOfTheSDKUnchanged(t *testing.T) {
+func TestOldOpenSecondLeavesTheSigningTimeOfTheSDKUnchanged(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isStalled atomic.Bool
@@ -33,11 +35,10 @@ func TestOldDateOfAnOpenSecondLeavesTheSigningTimeOfTheSDKUnchanged(t *testing.T
 		})
 		input := &s3.HeadObjectInput{Bucket: aws.String(testcluster.Bucket), Key: &key}
 		isStalled.Store(true)
-		output, err := client.HeadObject(t.Context(), input)
+		_, err := client.HeadObject(t.Context(), input, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 		isStalled.Store(false)
-		fixture.RequireNoError(t, err)
-		if date, _ := awsmiddleware.GetServerTime(output.ResultMetadata); time.Since(date) < time.Hour {
-			t.Fatalf("the response has the Date %v, expected its Last-Modified %v", date, output.LastModified)
+		if response := new(awshttp.ResponseError); !errors.As(err, &response) || response.HTTPStatusCode() != http.StatusServiceUnavailable {
+			t.Fatalf("the HEAD of an hour-old object with an open second returned %v, expected status 503", err)
 		}
 		_, err = client.HeadObject(t.Context(), input)
 		fixture.RequireNoError(t, err)
