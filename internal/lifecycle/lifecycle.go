@@ -106,9 +106,40 @@ func (e *Evaluator) computeAgeCutoff(dayCount uint32) *int64 {
 	if dayCount == 0 {
 		return nil
 	}
+	return new(e.computeAgeTime(dayCount).Truncate(Day).UnixMilli() - int64(dayCount)*Day.Milliseconds())
+}
+
+// computeAgeTime returns Now without the steps that count toward no age of dayCount days.
+func (e *Evaluator) computeAgeTime(dayCount uint32) time.Time {
 	// The limit avoids an overflow. It exceeds the length of any history.
-	now := e.ClockHistory.DiscountSteps(e.Now, time.Duration(min(dayCount, maxHistoryDays))*Day)
-	return new(now.Truncate(Day).UnixMilli() - int64(dayCount)*Day.Milliseconds())
+	return e.ClockHistory.DiscountSteps(e.Now, time.Duration(min(dayCount, maxHistoryDays))*Day)
+}
+
+// computeDateTime returns the time with which the date of rule is compared. The signature of the request that put the rule
+// has confirmed the cluster time of that moment, so no later step forward counts.
+func (e *Evaluator) computeDateTime(rule *clusterpb.LifecycleRule) time.Time {
+	return time.UnixMilli(min(
+		e.ClockHistory.RevertSteps(e.Now, rule.ClockOffsetMs).UnixMilli(), e.ClockHistory.DiscountSteps(e.Now, dateConfirmationPeriod).UnixMilli()))
+}
+
+// ListLags returns, for each age and date of the enabled rules, how long after each midnight it expires more.
+// That is the sum of the outages and steps that do not count toward it.
+func (e *Evaluator) ListLags() (lags []time.Duration) {
+	now := e.Now.Truncate(time.Millisecond)
+	for _, rule := range e.Rules {
+		if !rule.Enabled {
+			continue
+		}
+		for _, dayCount := range []uint32{rule.ExpirationDays, rule.NoncurrentDays, rule.UploadDays} {
+			if dayCount != 0 {
+				lags = append(lags, now.Sub(e.computeAgeTime(dayCount).Truncate(time.Millisecond)))
+			}
+		}
+		if rule.ExpirationDateMs != nil {
+			lags = append(lags, now.Sub(e.computeDateTime(rule)))
+		}
+	}
+	return lags
 }
 
 // hasElapsed reports whether dayCount is set, and has passed since startMs.
@@ -117,11 +148,9 @@ func (e *Evaluator) hasElapsed(dayCount uint32, startMs int64) bool {
 	return cutoffMs != nil && startMs < *cutoffMs
 }
 
-// hasReachedDate reports whether rule has a date that has passed. The signature of the request that put the rule has
-// confirmed the cluster time of that moment, so no later step forward counts.
+// hasReachedDate reports whether rule has a date that has passed.
 func (e *Evaluator) hasReachedDate(rule *clusterpb.LifecycleRule) bool {
-	return rule.ExpirationDateMs != nil && *rule.ExpirationDateMs <= min(
-		e.ClockHistory.RevertSteps(e.Now, rule.ClockOffsetMs).UnixMilli(), e.ClockHistory.DiscountSteps(e.Now, dateConfirmationPeriod).UnixMilli())
+	return rule.ExpirationDateMs != nil && *rule.ExpirationDateMs <= e.computeDateTime(rule).UnixMilli()
 }
 
 const (

@@ -22,8 +22,8 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/rangejob"
 )
 
-// ruleScheduler plans the passes of lifecycle rules. Everything expires at midnight, so a range is due once per day
-// of the cluster time, and again when the rules of its keys change.
+// ruleScheduler plans the passes of lifecycle rules. A rule expires more at each midnight plus its lag, so a range is due
+// once per day for each distinct lag of its rules, and again when those rules change.
 type ruleScheduler struct {
 	*maintenance.Runner
 	examinedVersions, expirations prometheus.Counter
@@ -39,28 +39,62 @@ func startRuleScheduler(store rangejob.Store) {
 }
 
 func (s *ruleScheduler) newPlanner(now time.Time) rangejob.Planner {
-	prefixes := listRulePrefixes(s.Source.Map())
+	clusterMap := s.Source.Map()
+	prefixes := listRulePrefixes(clusterMap)
+	lags := computePassLags(prefixes, now, clusterMap.Header.ClockHistory)
 	return func(led rangejob.Range) (*rangejob.Pass, error) {
 		buckets := findBuckets(prefixes, led.Span)
 		if len(buckets) == 0 {
 			return nil, nil
 		}
 		digest := fnv.New64a()
-		fmt.Fprint(digest, now.Truncate(lifecycle.Day).Unix())
-		configuredMs := now.UnixMilli()
+		configuredMs, dueMs := now.UnixMilli(), now.UnixMilli()
 		for _, bucket := range buckets {
 			fmt.Fprintf(digest, " %d:%d", bucket.Id, bucket.ConfigurationVersion)
 			configuredMs = min(configuredMs, int64(bucket.ConfigurationVersion)) // The version is the time of the change.
+			for _, lag := range lags[bucket.Id] {
+				fmt.Fprint(digest, " ", now.Add(-lag).Truncate(lifecycle.Day).Unix())
+				dueMs = min(dueMs, time.UnixMilli(led.LastPass.GetStartMs()).Add(-lag).Truncate(lifecycle.Day).Add(lifecycle.Day+lag).UnixMilli())
+			}
 		}
 		if led.LastPass.GetInputDigest() == digest.Sum64() {
 			return nil, nil
 		}
 		pass := &rangejob.Pass{InputDigest: digest.Sum64(), Run: func(ctx context.Context) error { return s.scanBuckets(ctx, buckets, led.Span, now) }}
 		if led.LastPass != nil {
-			pass.DueMs = max(configuredMs, time.UnixMilli(led.LastPass.StartMs).Truncate(lifecycle.Day).Add(lifecycle.Day).UnixMilli())
+			pass.DueMs = max(configuredMs, dueMs)
 		}
 		return pass, nil
 	}
+}
+
+// computePassLags returns, by bucket ID, the times after midnight at which the bucket needs a pass. Lags within the same
+// whole hour are all raised to the longest of them, so that short outages add no pass.
+func computePassLags(prefixes []rulePrefix, now time.Time, history *clusterpb.ClockHistory) map[uint64][]time.Duration {
+	bucketLags, longestLags := map[uint64][]time.Duration{}, map[time.Duration]time.Duration{}
+	for _, prefix := range prefixes {
+		if bucketLags[prefix.bucket.Id] != nil {
+			continue
+		}
+		evaluator := lifecycle.Evaluator{Rules: prefix.bucket.LifecycleRules, Now: now, ClockHistory: history}
+		lags := evaluator.ListLags()
+		if len(lags) == 0 { // Rules without an age need a daily pass too.
+			lags = []time.Duration{0}
+		}
+		for _, lag := range lags {
+			hour := lag.Truncate(time.Hour)
+			longestLags[hour] = max(longestLags[hour], lag)
+		}
+		bucketLags[prefix.bucket.Id] = lags
+	}
+	for bucketID, lags := range bucketLags {
+		for i, lag := range lags {
+			lags[i] = longestLags[lag.Truncate(time.Hour)]
+		}
+		slices.Sort(lags)
+		bucketLags[bucketID] = slices.Compact(lags)
+	}
+	return bucketLags
 }
 
 // scanBuckets continues after a failure, so that one bucket stops no other.
