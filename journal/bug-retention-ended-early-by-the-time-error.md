@@ -27,4 +27,4 @@ That held only because the period was too short. It now allows the duration of t
 A retention from a client whose clock is slow ends later by that error, and one from an old presigned URL by up to a minute. A deletion gets `SlowDown` meanwhile.
 
 ## What remains
-A presigned URL proves nothing about a cluster time that is more than a minute ahead. Undetected jumps of the monotonic clocks of successive control leaders still add up.
+A presigned URL proves nothing about a cluster time that is more than a minute ahead. [Jumps of the clocks of successive leaders](bug-short-clock-jumps-add-up.md) were fixed later.

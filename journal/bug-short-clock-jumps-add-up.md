@@ -1,10 +1,8 @@
-# Short jumps of the clocks of successive control leaders add up
-
-**This bug is open.**
+# Short jumps of the clocks of successive control leaders added up
 
 ## Found
 
-By a model that reviewed the journal. No fix was attempted.
+By a model that reviewed the journal.
 
 ## Symptom
 
@@ -12,8 +10,38 @@ The monotonic clocks of three successive leaders of control each jump by 1.5 s. 
 
 ## Cause
 
-A jump of under 2 s is not detected, and the boot clocks of the nodes correct it only while that leader continues. Its successor starts from the recorded time, and never lowers it.
+A leader extrapolates the measured time on its monotonic clock. A jump of under 2 s is not detected, and the boot clocks of the nodes correct it only to within 0.5 s.
+What remained became permanent in three ways: the leader's record, the clock history, and the nodes, which replaced their own value with the leader's at every heartbeat.
+The first test covered only the record, because its nodes ignored the leader.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A lower threshold of detection | Rejected on paper. Any threshold leaves a series below it. |
+| Each leader subtracts the margin from the record | Rejected on paper. It leaves the nodes' copy, and every total outage would lose 2.5 s more. |
+| The leader follows the nodes downward | Rejected on paper. Their values are lower bounds, so each slow heartbeat would lose time for good. |
+| **The leader's extrapolation is never inherited** | Built. |
+
+## Fix
+
+- A node keeps its own value unless the leader is behind it, or more than 4 s ahead, as after a suspension of that node.
+- The record holds what the nodes of two sites have reported, without extrapolation. The clock history, which also holds the present offset, counts less those 4 s.
+- The time by which a deletion is judged leads that confirmed value by at most the margin, however often the leader's clock jumps.
+
+## Cost
+
+The confirmed value is up to a heartbeat old, so a crash of all nodes lost 2.1 s in `TestRetentionThatAnOutageExtendsIsRefusedWithItsRemainder`, which failed.
+Control now commits its record every second, in place of every 2 s, which keeps the previous bound. After a metadata recovery, retentions end 4 s later. No format has changed.
 
 ## Test
 
-`TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin` is expected to fail. It uses the model of the time source, and deletes no object.
+`TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin` runs 20 leaders with the nodes' real carrier, and with the jump at five points of the term.
+
+No fault moves the monotonic clock of a real process, but moving every boot clock back is the same relative change. On nine processes, after 14 jumps of 0.45 s with a change of the leader after each,
+a retention ended 3.9 s before its date by the boot clocks, and with the fix 2.0 s after it (one run each).
+
+## What remains
+
+A node that starts has only the leader's value. If most nodes of two sites start during the term of a leader whose clock has jumped, they inherit what is left of that jump, normally at most 0.5 s.
+The margin covers four such terms.

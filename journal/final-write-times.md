@@ -66,7 +66,7 @@ Three or five of its nine nodes were then paused repeatedly for up to 2.5 s, at 
 - The first read of an idle range's last second takes a commit and a second read.
 - While such a range commits nothing, each of those reads waits 2 s, and has an old `Date`. aws-sdk-go-v2 signed its next request with that time, and a retry did not hide it as first assumed:
   a HEAD's 403 has no error code, so the application got `Forbidden`, in two of two runs on real processes. Such a response now has `Age`, for which that SDK ignores `Date`. An SDK without that rule still follows it.
-  Omitting `Date` would be wrong, because a cache then adds its own.
+  Omitting `Date` would be wrong, because a cache then adds its own. [A later fix](bug-stale-date-without-commits.md) replaced `Age` with a refusal.
 - One case is weaker than in 0.4.0. A client reads A within A's second, B starts in that second and stalls, and nobody reads meanwhile. B then shares A's date, as it always did without a stall.
   That client's response had `Date` equal to `Last-Modified`.
 - While a floor is ahead of the time, all writes of its range share one date, and no response promises otherwise.
