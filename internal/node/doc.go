@@ -82,8 +82,8 @@
 // shares of memory_limit:
 //
 //   - Gateway: 1/4 for object bytes that wait for the cluster, and 1/4 for those that wait for slow clients. 1/16
-//     each for listings being read, listings being sent, other responses, XML request bodies, the keys of
-//     DeleteObjects, and the cache of records.
+//     each for listings being read, listings and events being sent, other responses, XML request bodies, the keys of
+//     DeleteObjects with the parts of completions, and the cache of records.
 //   - Every node holds the bucket configurations. A gateway refuses to add more than 1/16 of what exceeds 96 MiB, at
 //     most 32 MiB, plus the reserve of cluster.BucketUsage, but does not count changes in progress.
 //   - Storage: 1/4, at most 256 MiB, for the repacker's stripes, and 1/16, at most 48 MiB, for each of its plans, of

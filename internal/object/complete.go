@@ -17,6 +17,9 @@ import (
 // MaxPartCount is the largest part number.
 const MaxPartCount = 10000
 
+// minSparsePageParts bounds the reads of a completion whose list omits stored parts to MaxPartCount / minSparsePageParts.
+const minSparsePageParts = 256
+
 // maxCompletionAttempts bounds the repetitions of a completion whose parts are replaced or written again while it runs.
 const maxCompletionAttempts = 3
 
@@ -46,12 +49,8 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 func (s *Store) completeCurrentUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	prefetch := s.prefetchEvidence(ctx, address, uploadID)
-	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
-	if err != nil {
-		return Info{}, err
-	}
-	parts, err := selectParts(storedParts, completion.Parts)
+	prefetch := s.prefetchEvidence(ctx, address, uploadID, completion.CountReadParts())
+	upload, headers, parts, err := s.readListedParts(ctx, address, uploadID, completion)
 	if err != nil {
 		return Info{}, err
 	}
@@ -85,25 +84,48 @@ func (s *Store) commitCompletion(
 	return decodeInfo(row, headers, result.ConfigurationVersion), err
 }
 
-// selectParts returns the stored row of each listed part. Both lists are in ascending order.
-func selectParts(stored []*indexpb.Part, listed []Part) ([]*indexpb.Part, error) {
-	selected := make([]*indexpb.Part, len(listed))
-	for i, part := range listed {
+// CountReadParts returns the number of stored parts that the completion reads at a time. It follows the list, so that
+// parts which the list omits take no memory. One read suffices unless the upload has such parts before the last listed one.
+func (c *Completion) CountReadParts() int {
+	lastNumber := 1
+	if len(c.Parts) > 0 {
+		lastNumber = max(c.Parts[len(c.Parts)-1].Number, 1)
+	}
+	return min(max(len(c.Parts), minSparsePageParts), lastNumber, MaxPartCount)
+}
+
+// readListedParts returns the stored row of each part of completion, which are in ascending order. The commit compares
+// their versions, so they need not come from one read.
+func (s *Store) readListedParts(ctx context.Context, address Address, uploadID string, completion Completion) (*indexpb.Upload, []Header, []*indexpb.Part, error) {
+	pageLimit := completion.CountReadParts()
+	upload, headers, stored, err := s.readUpload(ctx, address, uploadID, 0, pageLimit)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	isTruncated := len(stored) == pageLimit
+	selected := make([]*indexpb.Part, len(completion.Parts))
+	for i, part := range completion.Parts {
 		for len(stored) > 0 && int(stored[0].Number) < part.Number {
 			stored = stored[1:]
 		}
+		if len(stored) == 0 && isTruncated && part.Number <= MaxPartCount {
+			if _, _, stored, err = s.readUpload(ctx, address, uploadID, part.Number-1, pageLimit); err != nil {
+				return nil, nil, nil, err
+			}
+			isTruncated = len(stored) == pageLimit
+		}
 		if len(stored) == 0 || int(stored[0].Number) != part.Number || FormatETag(stored[0].Etag, 0) != part.ETag ||
 			!matchesChecksum(part.Checksum, stored[0].ChecksumAlgorithm, stored[0].Checksum) {
-			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, part.Number)
+			return nil, nil, nil, fmt.Errorf("%w: part %d", ErrInvalidPart, part.Number)
 		}
 		selected[i], stored = stored[0], stored[1:]
 	}
 	for i, part := range selected {
 		if part.Size < MinPartSize && i < len(selected)-1 {
-			return nil, fmt.Errorf("%w: part %d has %d bytes", ErrPartTooSmall, part.Number, part.Size)
+			return nil, nil, nil, fmt.Errorf("%w: part %d has %d bytes", ErrPartTooSmall, part.Number, part.Size)
 		}
 	}
-	return selected, nil
+	return upload, headers, selected, nil
 }
 
 // buildMultipartRow returns the object row of parts, without locators and time.

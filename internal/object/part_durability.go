@@ -32,14 +32,14 @@ type evidencePrefetch struct {
 }
 
 // prefetchEvidence takes the extents from a replica in this site, which may lag. It returns nil if that would save no time.
-func (s *Store) prefetchEvidence(ctx context.Context, address Address, uploadID string) *evidencePrefetch {
+func (s *Store) prefetchEvidence(ctx context.Context, address Address, uploadID string, partLimit int) *evidencePrefetch {
 	id := parseUploadID(uploadID)
 	if id == nil || !s.config.Index.IsPeekUseful() {
 		return nil
 	}
 	prefetch := &evidencePrefetch{peeked: make(chan struct{}), done: make(chan struct{})}
 	go func() {
-		_, parts := s.config.Index.PeekUpload(ctx, address.toKey(), id, MaxPartCount)
+		_, parts := s.config.Index.PeekUpload(ctx, address.toKey(), id, partLimit)
 		prefetch.extentIDs = listExtentIDs(parts)
 		close(prefetch.peeked)
 		prefetch.evidence = s.config.Writer.ReadEvidence(ctx, prefetch.extentIDs)

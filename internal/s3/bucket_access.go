@@ -54,11 +54,7 @@ func (r *request) getBucketPolicy() error {
 	if document == "" {
 		return errNoSuchBucketPolicy
 	}
-	r.setHeader("Content-Type", "application/json")
-	r.setHeader("Content-Length", strconv.Itoa(len(document)))
-	r.writeStatus(http.StatusOK)
-	_, err := r.writeBody([]byte(document))
-	return err
+	return r.writeDocument(http.StatusOK, "application/json", []byte(document))
 }
 
 func (r *request) putBucketPolicy() error {

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -143,10 +142,7 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 			size += goroutineBytes
 		}
 	}
-	// A queue of bulk deletions means that the gateway or the index is busy with them, so the request waits for its turn.
-	reserveContext, cancel := context.WithTimeout(r.ctx, deletionMemoryTimeout)
-	defer cancel()
-	memory, err := r.memory.deletions.Reserve(reserveContext, size, false)
+	memory, err := r.waitForMemory(r.memory.bulkChanges, size)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -85,21 +84,32 @@ func (r *request) getBucketFeed() error {
 		return err
 	}
 	deadline := time.Now().Add(time.Duration(min(waitSeconds, maxFeedWaitSeconds)) * time.Second)
-	var page feed.Page
-	for {
-		page, err = r.feeds.Read(r.ctx, r.bucket.Id, cursor, min(limit, maxFeedEvents), min(time.Until(deadline), feedPollInterval))
+	for limit = min(limit, maxFeedEvents); ; {
+		page, err := r.feeds.Read(r.ctx, r.bucket.Id, cursor, limit, min(time.Until(deadline), feedPollInterval))
 		if errors.Is(err, feed.ErrCursorExpired) && r.query.Get("cursor") == "oldest" { // It has expired during the request.
 			return r.getBucketFeed()
 		}
 		if err != nil {
 			return err
 		}
-		if page.Next != cursor || limit == 0 || !time.Now().Before(deadline) || r.isStopping() {
-			break
+		if page.Next == cursor && limit > 0 && time.Now().Before(deadline) && !r.isStopping() {
+			continue
+		}
+		body, err := r.encodeFeedPage(page)
+		if err != nil {
+			return err
+		}
+		if isReserved, err := r.reserveEvents(len(body), &limit); isReserved {
+			return r.writeDocument(http.StatusOK, "application/json", body)
+		} else if err != nil {
+			return err
 		}
 	}
+}
+
+func (r *request) encodeFeedPage(page feed.Page) ([]byte, error) {
 	if err := r.confirmAccess(); err != nil {
-		return err
+		return nil, err
 	}
 	rule := &clusterpb.NotificationRule{Events: []string{notification.AllEvents}, Prefix: r.query.Get("prefix")}
 	formatter := notification.Formatter{Bucket: r.bucket, Region: r.region, Rules: []*clusterpb.NotificationRule{rule}}
@@ -107,15 +117,18 @@ func (r *request) getBucketFeed() error {
 	if !page.Watermark.IsZero() {
 		response.Watermark = page.Watermark.UTC().Format(notification.TimeFormat)
 	}
-	body, err := json.Marshal(response)
-	if err != nil {
-		return err
+	return json.Marshal(response)
+}
+
+// reserveEvents reserves size bytes for encoded events, in place of the request's previous ones. While slow clients
+// hold the memory, it halves limit, with which the caller reads again.
+func (r *request) reserveEvents(size int, limit *int) (isReserved bool, err error) {
+	r.responseMemory.Release()
+	if err := r.reserveResponseFrom(r.memory.listResponses, size); err == nil || *limit <= 1 {
+		return err == nil, err
 	}
-	r.setHeader("Content-Type", "application/json")
-	r.setHeader("Content-Length", strconv.Itoa(len(body)))
-	r.writeStatus(http.StatusOK)
-	_, err = r.writeBody(body)
-	return err
+	*limit /= 2
+	return false, nil
 }
 
 // findFeedCursor returns the position that the parameters cursor and partition select.
@@ -184,31 +197,43 @@ func (r *request) listenBucketNotification() error {
 
 // streamEvents starts with an empty message, and sends another after each pingInterval without events. That detects a disconnected client.
 func (r *request) streamEvents(formatter *notification.Formatter, cursor feed.Cursor, pingInterval time.Duration) error {
-	var message notification.Message
+	var line []byte // Of the events before cursor that are not sent yet.
+	limit := maxFeedEvents
 	for lastSendTime := (time.Time{}); !r.isStopping(); {
-		if !message.IsEmpty() || time.Since(lastSendTime) >= pingInterval {
-			line, err := json.Marshal(message)
-			if err == nil {
-				_, err = r.writeBody(append(line, '\n'))
+		if line != nil || time.Since(lastSendTime) >= pingInterval {
+			if line == nil {
+				line = encodeLine(notification.Message{})
 			}
-			if err != nil {
+			if _, err := r.writeBody(line); err != nil {
 				return err
 			}
-			lastSendTime = time.Now()
+			r.responseMemory.Release()
+			line, lastSendTime = nil, time.Now()
 		}
-		batch, err := notification.ReadBatch(r.ctx, r.feeds, formatter.Bucket.Id, cursor, maxFeedEvents, feedPollInterval, func() *notification.Formatter { return formatter })
-		message = batch.Message
-		switch err = cmp.Or(r.confirmAccess(), err); {
-		case err == nil:
+		batch, err := notification.ReadBatch(r.ctx, r.feeds, formatter.Bucket.Id, cursor, limit, feedPollInterval, func() *notification.Formatter { return formatter })
+		if err = cmp.Or(r.confirmAccess(), err); err == nil && !batch.IsEmpty() {
+			var isReserved bool
+			line = encodeLine(batch.Message)
+			if isReserved, err = r.reserveEvents(len(line), &limit); isReserved {
+				limit = min(2*limit, maxFeedEvents)
+			} else {
+				line, batch.Next = nil, cursor
+			}
+		}
+		// After a failure of the cluster, a new connection would miss the events of the outage.
+		if err == nil {
 			cursor = batch.Next
-		case translateError(err).status < http.StatusInternalServerError || !timing.Sleep(r.ctx, feedPollInterval):
+		} else if translateError(err).status < http.StatusInternalServerError || !timing.Sleep(r.ctx, feedPollInterval) {
 			return err
-		default: // A new connection would miss the events of the outage.
-			message = notification.Message{}
 		}
 		if r.claims != nil && r.now().UnixMilli() >= r.claims.ExpiresMs {
 			break
 		}
 	}
 	return nil
+}
+
+func encodeLine(message notification.Message) []byte {
+	line, _ := json.Marshal(message) // It cannot fail for this type.
+	return append(line, '\n')
 }

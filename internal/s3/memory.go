@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -21,14 +22,21 @@ const (
 	// a condition also takes goroutineBytes.
 	deletionBytesPerEntry = 2 << 10
 	goroutineBytes        = 8 << 10
-	// deletionMemoryTimeout is how long DeleteObjects waits for earlier ones before it is refused.
-	deletionMemoryTimeout = 5 * time.Second
+	// completionBytesPerPart covers the row of a part with a few locators, in the peek and in the read.
+	completionBytesPerPart = 1 << 10
+	// documentMemoryTimeout is how long a request waits for the memory of earlier ones before it is refused.
+	documentMemoryTimeout = 5 * time.Second
 )
 
-// documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads,
-// deletions and lifecycleChanges, which none holds while it waits for its client.
+// documentMemory bounds the memory of listings, XML bodies and the changes that they request. Requests queue only for
+// bodyRemainders, listReads, bulkChanges and lifecycleChanges. They hold none of the last three while they wait for their
+// client or for other memory, so they cannot deadlock.
 type documentMemory struct {
-	listReads, listResponses, responses, requestBodies, deletions *flow.MemoryPool
+	listReads, listResponses, responses, requestBodies *flow.MemoryPool
+	// bodyRemainders has the rest of each authenticated body for which requestBodies was exhausted.
+	bodyRemainders *flow.MemoryPool
+	// bulkChanges has the entries of DeleteObjects, and the parts that completions read.
+	bulkChanges *flow.MemoryPool
 	// lifecycleChanges counts the XML bytes of the lifecycle configurations that are being parsed or committed. It is
 	// small, because every node receives each of them, and the budget of configurations counts only committed ones.
 	lifecycleChanges *flow.MemoryPool
@@ -39,11 +47,20 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 		listReads:     flow.NewMemoryPool(memoryLimit / 16),
 		listResponses: flow.NewMemoryPool(memoryLimit / 16),
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
-		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
-		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*(deletionBytesPerEntry+goroutineBytes))),
+		requestBodies: flow.NewMemoryPool(max(memoryLimit/32, 2*maxXMLBytes)),
 
+		bodyRemainders:   flow.NewMemoryPool(max(memoryLimit/32, 2*maxXMLBytes)),
+		bulkChanges:      flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*(deletionBytesPerEntry+goroutineBytes), object.MaxPartCount*completionBytesPerPart)),
 		lifecycleChanges: flow.NewMemoryPool(max(memoryLimit/1024, maxLifecycleBytes)),
 	}
+}
+
+// waitForMemory reserves size bytes of pool. A queue means that the gateway or the index is busy with such requests, so
+// the request waits for its turn.
+func (r *request) waitForMemory(pool *flow.MemoryPool, size int) (*flow.Reservation, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, documentMemoryTimeout)
+	defer cancel()
+	return pool.Reserve(ctx, size, false)
 }
 
 // reserveResponse reserves size bytes for a response until the request ends.
@@ -52,13 +69,12 @@ func (r *request) reserveResponse(size int) error {
 }
 
 func (r *request) reserveResponseFrom(pool *flow.MemoryPool, size int) error {
-	if size <= flow.ConnectionBufferBytes {
-		return nil
+	if size > flow.ConnectionBufferBytes {
+		if r.responseMemory = pool.TryReserve(size); r.responseMemory == nil {
+			return fmt.Errorf("%w: a response needs %d bytes", flow.ErrMemoryExhausted, size)
+		}
 	}
-	r.responseMemory = pool.TryReserve(size)
-	if r.responseMemory == nil {
-		return fmt.Errorf("%w: a response needs %d bytes", flow.ErrMemoryExhausted, size)
-	}
+	r.hasResponseMemory = true
 	return nil
 }
 
@@ -99,24 +115,44 @@ var escapeOverheads = func() (overheads [256]uint8) {
 	return overheads
 }()
 
-// meteredReader reserves memory for the bytes of a request body as they arrive.
+// meteredReader reserves memory for the bytes of a request body as they arrive, so that a slow client holds no more than it has sent.
 type meteredReader struct {
-	source       io.Reader
-	pool         *flow.MemoryPool
-	readBytes    int
-	reservations []*flow.Reservation // Of flow.ConnectionBufferBytes each.
+	source io.Reader
+	pool   *flow.MemoryPool
+	// reserveRemainder, unless nil, is called once if pool is exhausted, and covers all but the first coveredBytes of the body.
+	reserveRemainder func(coveredBytes int) (*flow.Reservation, error)
+	readBytes        int
+	reservations     []*flow.Reservation // Of flow.ConnectionBufferBytes each.
+	remainder        *flow.Reservation
+}
+
+// meterBody returns a reader of an authenticated body of at most maxBytes, which waits for memory if necessary.
+func (r *request) meterBody(source io.Reader, maxBytes int) *meteredReader {
+	return &meteredReader{source: source, pool: r.memory.requestBodies, reserveRemainder: func(coveredBytes int) (*flow.Reservation, error) {
+		return r.waitForMemory(r.memory.bodyRemainders, max(maxBytes-coveredBytes, 0))
+	}}
 }
 
 // Read implements io.Reader.
 func (m *meteredReader) Read(output []byte) (int, error) {
 	byteCount, err := m.source.Read(output)
 	m.readBytes += byteCount
-	for m.readBytes > (len(m.reservations)+1)*flow.ConnectionBufferBytes {
-		reservation := m.pool.TryReserve(flow.ConnectionBufferBytes)
-		if reservation == nil {
-			return 0, fmt.Errorf("%w: after %d bytes of an XML body", flow.ErrMemoryExhausted, m.readBytes)
+	for m.remainder == nil {
+		coveredBytes := (len(m.reservations) + 1) * flow.ConnectionBufferBytes
+		if m.readBytes <= coveredBytes {
+			break
 		}
-		m.reservations = append(m.reservations, reservation)
+		if reservation := m.pool.TryReserve(flow.ConnectionBufferBytes); reservation != nil {
+			m.reservations = append(m.reservations, reservation)
+			continue
+		}
+		if m.reserveRemainder == nil {
+			return 0, fmt.Errorf("%w: after %d bytes of the body", flow.ErrMemoryExhausted, m.readBytes)
+		}
+		var reserveErr error
+		if m.remainder, reserveErr = m.reserveRemainder(coveredBytes); reserveErr != nil {
+			return 0, reserveErr
+		}
 	}
 	return byteCount, err
 }
@@ -125,4 +161,5 @@ func (m *meteredReader) release() {
 	for _, reservation := range m.reservations {
 		reservation.Release()
 	}
+	m.remainder.Release()
 }

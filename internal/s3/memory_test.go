@@ -3,9 +3,13 @@ package s3
 import (
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
@@ -66,4 +70,36 @@ func TestUnsentListingsRefuseNoOtherResponse(t *testing.T) {
 	if err := (&request{handler: h}).reserveResponse(100 * listEntryBytes); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestDocumentOfAHandlerWithoutAReservationIsCharged(t *testing.T) {
+	const memoryLimit = 128 << 20
+	h, document := &handler{memory: newDocumentMemory(memoryLimit)}, make([]byte, maxLifecycleBytes)
+	if err := (&request{handler: h}).reserveResponse(memoryLimit/16 - len(document) + 1); err != nil {
+		t.Fatal(err)
+	}
+	r := &request{handler: h, http: &http.Request{Method: http.MethodGet}}
+	if err := r.writeXMLBytes(http.StatusOK, document); !errors.Is(err, flow.ErrMemoryExhausted) {
+		t.Errorf("a document of %d bytes beside unsent responses: error %v, expected ErrMemoryExhausted", len(document), err)
+	}
+}
+
+// Each body would wait for the memory of the others if it queued for one part at a time.
+func TestConcurrentLargeXMLBodiesAllObtainMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &handler{memory: newDocumentMemory(128 << 20)}
+		var requests sync.WaitGroup
+		for range 16 {
+			requests.Go(func() {
+				body := (&request{handler: h, ctx: t.Context()}).meterBody(strings.NewReader(strings.Repeat(" ", maxXMLBytes)), maxXMLBytes)
+				defer body.release()
+				for buffer, err := make([]byte, maxXMLBytes/16), error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+					if _, err = body.Read(buffer); err != nil && !errors.Is(err, io.EOF) {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		requests.Wait()
+	})
 }

@@ -78,6 +78,8 @@ type request struct {
 	headerValueCount int
 	// responseMemory, if not nil, is released when the request ends.
 	responseMemory *flow.Reservation
+	// hasResponseMemory is set once the handler has accounted for its response, which may have needed no reservation.
+	hasResponseMemory bool
 }
 
 func newRequest(h *handler, writer http.ResponseWriter, httpRequest *http.Request) *request {

@@ -23,9 +23,12 @@ func (r *request) readXML(maxBytes int64, expected checksumRequest, parse func(d
 	if content.Size > maxBytes {
 		return r.payload.errTooLarge
 	}
-	body := meteredReader{source: content.Body, pool: r.memory.requestBodies}
+	if content.Size >= 0 {
+		maxBytes = content.Size
+	}
+	body := r.meterBody(content.Body, int(maxBytes))
 	defer body.release()
-	document, err := io.ReadAll(&body)
+	document, err := io.ReadAll(body)
 	if err != nil {
 		return err
 	}

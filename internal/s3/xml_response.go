@@ -152,7 +152,18 @@ func (r *request) writeXMLBytes(status int, document []byte) error {
 		_, err := r.writeBody(document[len(xmlDeclaration):])
 		return err
 	}
-	r.setHeader("Content-Type", "application/xml")
+	return r.writeDocument(status, "application/xml", document)
+}
+
+// writeDocument sends a whole response. It reserves the memory of a successful read whose handler has not done so. A
+// change must reserve before it takes effect, because only then can it be refused.
+func (r *request) writeDocument(status int, contentType string, document []byte) error {
+	if r.http.Method == http.MethodGet && status == http.StatusOK && !r.hasResponseMemory {
+		if err := r.reserveResponse(len(document)); err != nil {
+			return err
+		}
+	}
+	r.setHeader("Content-Type", contentType)
 	r.setHeader("Content-Length", strconv.Itoa(len(document)))
 	r.writeStatus(status)
 	if r.http.Method == http.MethodHead {

@@ -2,21 +2,19 @@ package capacity_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/knownissue"
@@ -32,71 +30,6 @@ func measureLiveBytes() int64 {
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.HeapAlloc)
-}
-
-// stallingListener accepts connections whose writes block while stall is set, like those to a client that reads nothing.
-// The simulated network would accept a whole response.
-type stallingListener struct {
-	net.Listener
-	stall *atomic.Pointer[chan struct{}]
-}
-
-func (l stallingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return stallingConnection{connection, l.stall}, err
-}
-
-type stallingConnection struct {
-	net.Conn
-	stall *atomic.Pointer[chan struct{}]
-}
-
-func (c stallingConnection) Write(data []byte) (int, error) {
-	if resumed := c.stall.Load(); resumed != nil {
-		<-*resumed
-	}
-	return c.Conn.Write(data)
-}
-
-func TestUnreadFeedResponsesStayWithinTheMemoryLimit(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `unread pages of the feed take \d+ MiB`})
-	const readerCount = 120
-	var stall atomic.Pointer[chan struct{}]
-	var s3Address string
-	options := testcluster.Options{
-		ModifyConfig: func(file *config.Cluster) { s3Address = file.Nodes[0].S3Address },
-		ModifyEnvironment: func(_ int, environment *node.Environment) {
-			listen := environment.Listen
-			environment.Listen = func(address string) (net.Listener, error) {
-				listener, err := listen(address)
-				if err == nil && address == s3Address {
-					listener = stallingListener{listener, &stall}
-				}
-				return listener, err
-			}
-		},
-	}
-	runWithCluster(t, options, func(t *testing.T, c client) {
-		c.requireSuccess("PUT", bucketName+"?feed", "")
-		c.requireSuccesses("PUT", generateLongTargets(1, 1000))
-		time.Sleep(10 * time.Second)
-		const target = bucketName + "?feed&cursor=oldest"
-		c.requireSuccess("GET", target, "")
-		firstBytes, resumed := measureLiveBytes(), make(chan struct{})
-		stall.Store(&resumed)
-		var readers sync.WaitGroup
-		for range readerCount {
-			readers.Go(func() { c.send("GET", target, "") })
-			time.Sleep(20 * time.Millisecond)
-		}
-		time.Sleep(time.Second)
-		growthBytes := measureLiveBytes() - firstBytes
-		close(resumed)
-		readers.Wait()
-		if growthBytes > memoryLimit {
-			t.Errorf("unread pages of the feed take %d MiB, expected less than the gateway's memory_limit of %d MiB", growthBytes>>20, memoryLimit>>20)
-		}
-	})
 }
 
 // createLargeUpload stores 2 MB of part rows, as 10,000 parts with several locators each have. A long checksum
@@ -123,10 +56,32 @@ func (c client) createLargeUpload(key string) (uploadID string) {
 	return uploadID
 }
 
-// A store reads all parts for each attempt of a completion, and its answers wait for the links of three gateways.
+// The list omits most stored parts, so the completion reads them in several pages.
+func TestCompletionFindsListedPartsAmongOmittedOnes(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, testcluster.Options{}, func(t *testing.T, c client) {
+		store, address := c.Node(0).Store, object.Address{BucketID: c.BucketID, Key: "video"}
+		uploadID := c.createLargeUpload(address.Key)
+		complete := func(numbers ...int) (object.Info, error) {
+			completion := object.Completion{Size: -1}
+			for _, number := range numbers {
+				completion.Parts = append(completion.Parts, object.Part{Number: number, ETag: object.FormatETag(make([]byte, 16), 0)})
+			}
+			return store.CompleteUpload(t.Context(), address, uploadID, completion)
+		}
+		if _, err := complete(2, 2000, 2001); !errors.Is(err, object.ErrInvalidPart) {
+			t.Errorf("a completion with the absent part 2001 returned %v, expected %v", err, object.ErrInvalidPart)
+		}
+		numbers := []int{2, 256, 257, 512, 513, 1500, 2000}
+		if info, err := complete(numbers...); err != nil || info.Size != int64(len(numbers))*object.MinPartSize {
+			t.Errorf("the completion of parts %v returned size %d and error %v", numbers, info.Size, err)
+		}
+	})
+}
+
+// The stores' answers with the parts wait for the links of three gateways.
 // The nodes share one heap here, so the test bounds their sum by the limit of one.
 func TestCompletionsStayWithinTheMemoryLimit(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `concurrent completions take \d+ MiB`})
 	const completionCount = 120
 	runWithCluster(t, testcluster.Options{NodesPerSite: 4}, func(t *testing.T, c client) {
 		target := bucketName + "/video?uploadId=" + c.createLargeUpload("video")
@@ -179,7 +134,6 @@ func TestIdleInventoriesKeepNoGoroutines(t *testing.T) {
 // The manual promises a large XML body a wait of up to 5 s. The unsigned requests end 1 s after it begins.
 func TestXMLBodyWaitsForMemoryThatUnsignedRequestsHold(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `DeleteObjects got status 503 after \S+, while unsigned requests`})
 	const unsignedCount, unsignedBytes = 400, 64 << 10
 	runWithCluster(t, testcluster.Options{}, func(t *testing.T, c client) {
 		body := "<Delete><Object><Key>key</Key></Object>" + strings.Repeat(" ", 1<<20) + "</Delete>"
