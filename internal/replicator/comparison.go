@@ -32,7 +32,7 @@ type comparison struct {
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
 	deletionsByID map[string][]dueDeletion
-	// restoredIDs has the versions that records name as restored from a copy, by the digest of its identity.
+	// restoredIDs has the versions that records name as restored from a copy, by computeRestorationDigest.
 	restoredIDs map[string][]string
 	// versionErr is that of the first version that the comparison has skipped.
 	versionErr error
@@ -223,7 +223,7 @@ func (c *comparison) findCopy(entry object.ListEntry) *remoteVersion {
 
 func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEntry) error {
 	if from, isRestored := c.restoredFrom[entry.VersionID]; isRestored && c.destination.ReplicatesVersionDeletions {
-		if err := c.addRecord(ctx, formatRestoredRecord(from.versionIdentity, entry.VersionID)); err != nil {
+		if err := c.addRecord(ctx, formatRestoredRecord(from.versionIdentity, c.bucket.Id, entry.VersionID)); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package replicator
 import (
 	"encoding/base32"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -23,7 +24,7 @@ const (
 	doubtRecord = "doubt"
 	// deletedRecord and the digest of a copy state that the key was deleted after that copy.
 	deletedRecord = "deleted-"
-	// restoredRecord, the digest of a copy's identity and a version ID state that the version was restored from that copy.
+	// restoredRecord, the result of computeRestorationDigest and a version ID state that the version was restored from that copy.
 	restoredRecord = "restored-"
 )
 
@@ -70,6 +71,11 @@ func formatDeletedRecord(copied *remoteVersion) string {
 	return deletedRecord + computeDigest(copied.origin.String())
 }
 
-func formatRestoredRecord(identity versionIdentity, versionID string) string {
-	return restoredRecord + identity.computeDigest() + versionID
+// computeRestorationDigest includes the bucket that has the restored version, so that its record binds no other source of the target.
+func computeRestorationDigest(identity versionIdentity, bucketID uint64) string {
+	return computeDigest(identity.computeDigest() + strconv.FormatUint(bucketID, 16))
+}
+
+func formatRestoredRecord(identity versionIdentity, bucketID uint64, versionID string) string {
+	return restoredRecord + computeRestorationDigest(identity, bucketID) + versionID
 }

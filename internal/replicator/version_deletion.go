@@ -56,14 +56,14 @@ func (c *comparison) includesVersion(versionID string) bool {
 	return len(c.work.deletions) == 0 || c.work.verifies || len(c.deletionsByID[versionID]) > 0
 }
 
-// hasDeletion reports whether version is the copy of one with a deletion that satisfies condition. Once a version was
-// restored from a copy, only the deletion of that version covers the copy.
+// hasDeletion reports whether version is the copy of one with a deletion that satisfies condition. Once a version of this
+// bucket was restored from a copy, only the deletion of that version covers the copy.
 func (c *comparison) hasDeletion(version *remoteVersion, condition func(dueDeletion) bool) bool {
 	if !c.backup.isCopy(version) {
 		return false
 	}
 	source := version.origin.versionIdentity
-	if restoredIDs := c.restoredIDs[source.computeDigest()]; len(restoredIDs) > 0 {
+	if restoredIDs := c.restoredIDs[computeRestorationDigest(source, c.bucket.Id)]; len(restoredIDs) > 0 {
 		return slices.ContainsFunc(restoredIDs, func(versionID string) bool { return slices.ContainsFunc(c.deletionsByID[versionID], condition) })
 	}
 	return source.bucketID == c.bucket.Id && slices.ContainsFunc(c.deletionsByID[source.versionID], func(due dueDeletion) bool {

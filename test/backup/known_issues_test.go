@@ -130,21 +130,3 @@ func TestExpiredFirstCopyOfRestoredVersionChangesNoOrder(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
 	})
 }
-
-func TestDeletionAfterFailbackReachesTheBackup(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the restored key has \["kept" "deleted"\]`})
-	runWithCluster(t, func(f *fixture) {
-		f.startVersionedReplication(0, true, withMarkers)
-		f.putObject(source, "key", "kept")
-		versionID := f.putObject(source, "key", "deleted")
-		f.waitForRecoveryPoint()
-		bucket := f.restore()
-		f.moveReplication(source, bucket)
-		f.moveReplication(bucket, source)
-		f.deleteObject(source, "key", versionID)
-		time.Sleep(40 * time.Second)
-		if history := f.readHistories(f.restore(), describeContent)["key"]; slices.Contains(history, "deleted") {
-			f.t.Errorf("the restored key has %q, expected no deleted version", history)
-		}
-	})
-}

@@ -267,3 +267,20 @@ func isDownload(r *http.Request) bool {
 	key, isTarget := parseTargetKey(r)
 	return isTarget && key != "" && r.Method == http.MethodGet && !r.URL.Query().Has("tagging")
 }
+
+func TestDeletionAfterFailbackReachesTheBackup(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, true, withMarkers)
+		f.putObject(source, "key", "kept")
+		versionID := f.putObject(source, "key", "deleted")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		f.moveReplication(source, bucket)
+		f.moveReplication(bucket, source)
+		f.deleteObject(source, "key", versionID)
+		time.Sleep(40 * time.Second)
+		if history := f.readHistories(f.restore(), describeContent)["key"]; slices.Contains(history, "deleted") {
+			f.t.Errorf("the restored key has %q, expected no deleted version", history)
+		}
+	})
+}
