@@ -17,6 +17,9 @@ type backupHistory struct {
 	records         []*remoteVersion
 	// copies has the copies of each source version, best first. indexCopies sets it.
 	copies map[versionIdentity][]*remoteVersion
+	// sorted, unless nil, and positionsMs are the results of sortBestCopies for the present copies.
+	sorted      []*remoteVersion
+	positionsMs map[versionIdentity]int64
 }
 
 func newBackupHistory(key string, direct, reserved []*remoteVersion) *backupHistory {
@@ -71,7 +74,7 @@ func (h *backupHistory) isCopy(version *remoteVersion) bool {
 
 // indexCopies follows the reading of all headers.
 func (h *backupHistory) indexCopies() {
-	h.copies = map[versionIdentity][]*remoteVersion{}
+	h.copies, h.sorted = map[versionIdentity][]*remoteVersion{}, nil
 	for _, version := range slices.Backward(h.listVersions()) {
 		h.indexCopy(version)
 	}
@@ -92,7 +95,7 @@ func (h *backupHistory) indexCopy(version *remoteVersion) {
 	if index < 0 {
 		index = len(copies)
 	}
-	h.copies[version.origin.versionIdentity] = slices.Insert(copies, index, version)
+	h.copies[version.origin.versionIdentity], h.sorted = slices.Insert(copies, index, version), nil
 }
 
 func compareFlags(a, b bool) int {
@@ -113,34 +116,40 @@ func (h *backupHistory) getBestCopy(identity versionIdentity) *remoteVersion {
 	return nil
 }
 
-// sortBestCopies returns one copy of each source version, oldest first. No origin orders the versions of two source buckets.
-// A version follows those of other buckets that arrived before itself, and before all newer ones of its bucket. It arrives
-// with its first copy, or with the last one that moves it.
-func (h *backupHistory) sortBestCopies() (sorted []*remoteVersion) {
-	positions := map[*remoteVersion]int{}
-	versions := h.listVersions()
-	for index, version := range slices.Backward(versions) {
-		if !h.isCopy(version) {
-			continue
-		}
-		best := h.getBestCopy(version.origin.versionIdentity)
-		if positions[best] == 0 || version.origin.isMoved {
-			positions[best] = len(versions) - index
-		}
-		if best == version {
-			sorted = append(sorted, version)
+// sortBestCopies returns one copy of each source version, oldest first. The versions of one source bucket have the order of
+// their origins, and those of different buckets that of their positions. The caller must not change the result.
+func (h *backupHistory) sortBestCopies() []*remoteVersion {
+	if h.sorted != nil {
+		return h.sorted
+	}
+	for _, version := range slices.Backward(h.listVersions()) {
+		if h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version {
+			h.sorted = append(h.sorted, version)
 		}
 	}
-	slices.SortStableFunc(sorted, func(a, b *remoteVersion) int {
+	slices.SortStableFunc(h.sorted, func(a, b *remoteVersion) int {
 		return cmp.Or(cmp.Compare(a.origin.bucketID, b.origin.bucketID), compareOrigins(a.origin, b.origin))
 	})
-	for index := len(sorted) - 2; index >= 0; index-- {
-		if older, newer := sorted[index], sorted[index+1]; older.origin.bucketID == newer.origin.bucketID {
-			positions[older] = min(positions[older], positions[newer])
+	h.positionsMs = map[versionIdentity]int64{}
+	lastMsByBucket := map[uint64]int64{}
+	for _, best := range h.sorted {
+		identity := best.origin.versionIdentity
+		positionMs := max(identity.modifiedMs, lastMsByBucket[identity.bucketID])
+		for _, copied := range h.copies[identity] {
+			positionMs = max(positionMs, copied.origin.positionMs)
 		}
+		h.positionsMs[identity], lastMsByBucket[identity.bucketID] = positionMs, positionMs
 	}
-	slices.SortStableFunc(sorted, func(a, b *remoteVersion) int { return cmp.Compare(positions[a], positions[b]) })
-	return sorted
+	slices.SortStableFunc(h.sorted, func(a, b *remoteVersion) int {
+		return cmp.Compare(h.positionsMs[a.origin.versionIdentity], h.positionsMs[b.origin.versionIdentity])
+	})
+	return h.sorted
+}
+
+// getPositionMs returns the greatest date or origin.positionMs of a version and the older ones of its bucket, or zero if it has no copy.
+func (h *backupHistory) getPositionMs(identity versionIdentity) int64 {
+	h.sortBestCopies()
+	return h.positionsMs[identity]
 }
 
 // getNewestCopy returns nil if the key has no copy.

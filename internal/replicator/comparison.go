@@ -26,8 +26,10 @@ type comparison struct {
 	isStale bool
 	// needsExplicitCopies is the result of mayHaveCopyOfOtherKey.
 	needsExplicitCopies bool
-	// movesVersion is origin.isMoved for the next copy.
+	// movesVersion puts the next copy after all those of other source buckets.
 	movesVersion bool
+	// predecessor has the identity in the copy of the last version that the comparison has passed, oldest first.
+	predecessor versionIdentity
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
@@ -81,7 +83,6 @@ func (c *comparison) run(ctx context.Context) (err error) {
 	if c.needsExplicitCopies, err = c.mayHaveCopyOfOtherKey(ctx); err != nil {
 		return err
 	}
-	c.movesVersion = c.needsExplicitCopies
 	c.indexDeletions()
 	c.doubtResumedDeletions()
 	if err := c.recordDoubtfulMarker(ctx); err != nil {
@@ -90,12 +91,17 @@ func (c *comparison) run(ctx context.Context) (err error) {
 	if err := c.deleteVersions(ctx); err != nil {
 		return err
 	}
-	for _, entry := range slices.Backward(c.source) {
-		if entry.IsDeleteMarker || !c.includesVersion(entry.VersionID) {
-			continue
+	newestIndex := slices.IndexFunc(c.source, func(entry object.ListEntry) bool { return !entry.IsDeleteMarker })
+	for index, entry := range slices.Backward(c.source) {
+		if !entry.IsDeleteMarker && c.includesVersion(entry.VersionID) {
+			_, isRestored := c.restoredFrom[entry.VersionID]
+			c.movesVersion = index == newestIndex && !isRestored
+			if err := c.skipVersionError(c.synchronizeVersion(ctx, entry)); err != nil {
+				return err
+			}
 		}
-		if err := c.skipVersionError(c.synchronizeVersion(ctx, entry)); err != nil {
-			return err
+		if identity := c.getCopyIdentity(entry); c.backup.getBestCopy(identity) != nil {
+			c.predecessor = identity
 		}
 	}
 	if err := c.skipVersionError(c.correctCurrentState(ctx)); err != nil {
@@ -231,7 +237,7 @@ func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEn
 	switch {
 	case copied == nil && c.work.verifies && c.backup.getBestCopy(c.getCopyIdentity(entry)) == nil:
 		return c.repairCopy(ctx, entry, "the target keeps no copy with its origin", false)
-	case copied == nil || c.isMisordered(entry, copied) || c.needsExplicitCopies && isAmbiguous(copied):
+	case copied == nil || c.isMisordered(entry, copied) || c.precedesOlderVersion(copied) || c.needsExplicitCopies && isAmbiguous(copied):
 		return c.addCopy(ctx, entry, false)
 	case c.work.verifies:
 		return c.verifyCopy(ctx, entry, copied)
@@ -259,6 +265,12 @@ func (c *comparison) isMisordered(entry object.ListEntry, copied *remoteVersion)
 		return other.origin.bucketID == c.bucket.Id && other.origin.number == 0 && !c.isListed[other.origin.versionIdentity] &&
 			other.origin.incarnation <= c.chooseIncarnation(entry) && (c.writesExplicitOrigins() || !other.origin.isExplicit())
 	})
+}
+
+// precedesOlderVersion reports whether copied does not follow the predecessor, which another source bucket has written.
+func (c *comparison) precedesOlderVersion(copied *remoteVersion) bool {
+	return c.predecessor.bucketID != 0 && c.predecessor.bucketID != copied.origin.bucketID && c.writesExplicitOrigins() &&
+		c.backup.getPositionMs(copied.origin.versionIdentity) <= c.backup.getPositionMs(c.predecessor)
 }
 
 // addCopy supersedes every existing copy of entry.
@@ -303,7 +315,8 @@ func (c *comparison) chooseOrigin(entry object.ListEntry) origin {
 	if isRestored {
 		source = *from.origin
 	}
-	source.followsGap, source.isMoved = c.versionErr != nil, c.movesVersion
+	source.followsGap, source.isMoved = c.versionErr != nil, c.needsExplicitCopies
+	source.positionMs = c.choosePositionMs(source.versionIdentity)
 	for identity, copies := range c.backup.copies {
 		for _, copied := range copies {
 			if identity == source.versionIdentity {
@@ -315,6 +328,23 @@ func (c *comparison) chooseOrigin(entry object.ListEntry) origin {
 		}
 	}
 	return source
+}
+
+// choosePositionMs returns a position that the version keeps when its former copies and those of older versions have expired.
+// It is zero unless the key has copies from another source bucket.
+func (c *comparison) choosePositionMs(identity versionIdentity) (positionMs int64) {
+	hasOtherBucket := false
+	for other := range c.backup.copies {
+		isOfOtherBucket := other.bucketID != identity.bucketID
+		hasOtherBucket = hasOtherBucket || isOfOtherBucket
+		if isOfOtherBucket && (other == c.predecessor || c.movesVersion) {
+			positionMs = max(positionMs, c.backup.getPositionMs(other)+1)
+		}
+	}
+	if !hasOtherBucket {
+		return 0
+	}
+	return max(positionMs, c.backup.getPositionMs(identity), c.backup.getPositionMs(c.predecessor))
 }
 
 // chooseIncarnation returns the incarnation that orders a copy of entry before those of newer versions.

@@ -47,8 +47,9 @@ type origin struct {
 	readMs int64
 	// revision exceeds that of every copy of the same version that this one supersedes.
 	revision uint64
-	// isMoved puts the version after those of other source buckets whose copies have arrived before this one, and after
-	// the copies that may be of another key.
+	// positionMs replaces modifiedMs in the order among the versions of other source buckets, if it is greater.
+	positionMs int64
+	// isMoved puts the version after the copies that may be of another key.
 	isMoved bool
 }
 
@@ -68,6 +69,9 @@ func (o origin) String() string {
 	}
 	if o.revision != 0 {
 		text += " r" + strconv.FormatUint(o.revision, 10)
+	}
+	if o.positionMs > o.modifiedMs {
+		text += " p" + strconv.FormatInt(o.positionMs, readTimeBase)
 	}
 	if o.isMoved {
 		text += " m"
@@ -101,6 +105,8 @@ func parseOrigin(value string) (_ *origin, remainder string) {
 			o.headerDigest = field[1:]
 		case field[0] == 't':
 			o.readMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
+		case field[0] == 'p':
+			o.positionMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
 		case field == "m":
 			o.isMoved = true
 		case field[0] == 'r':

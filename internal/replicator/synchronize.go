@@ -218,6 +218,9 @@ func (w *worker) appendVersion(ctx context.Context, entry object.ListEntry, curr
 	if current != nil && entry.GetVersionNumber() == 0 {
 		request.source.readMs = max(request.source.readMs, current.origin.readMs+1)
 	}
+	if current != nil {
+		request.source.positionMs = current.origin.positionMs
+	}
 	created, _, err := w.copyVersion(ctx, version, request)
 	if created != nil {
 		current = created

@@ -110,23 +110,3 @@ func TestManySlowKeysDelayNoOther(t *testing.T) {
 		f.expectContents(target, map[string][]string{fastKey: {"fast"}})
 	})
 }
-
-func TestExpiredFirstCopyOfRestoredVersionChangesNoOrder(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `has map\["key":\["2" "3" "1"\]\], expected map\["key":\["1" "2" "3"\]\]`})
-	runWithCluster(t, func(f *fixture) {
-		f.startVersionedReplication(0, false, withMarkers)
-		f.putObject(source, "key", "1")
-		f.waitForRecoveryPoint()
-		firstCopyID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("key")}))(f).VersionId
-		bucket := f.restore()
-		restoredID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: new("key")}))(f).VersionId
-		f.putObject(bucket, "key", "2")
-		f.putObject(bucket, "key", "3")
-		f.moveReplication(source, bucket)
-		f.failRequests(http.StatusInternalServerError, func(r *http.Request) bool { return r.Method == http.MethodPut && r.URL.Query().Has("tagging") })
-		require(0, f.putTag(bucket, "key", restoredID, "new"))(f)
-		f.waitForRecoveryPoint()
-		f.deleteObject(target, "key", firstCopyID)
-		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
-	})
-}

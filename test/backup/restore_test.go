@@ -1,7 +1,10 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
+	"crypto/md5"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -282,5 +285,57 @@ func TestDeletionAfterFailbackReachesTheBackup(t *testing.T) {
 		if history := f.readHistories(f.restore(), describeContent)["key"]; slices.Contains(history, "deleted") {
 			f.t.Errorf("the restored key has %q, expected no deleted version", history)
 		}
+	})
+}
+
+func TestExpiredFirstCopyOfRestoredVersionChangesNoOrder(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		firstCopyID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("key")}))(f).VersionId
+		bucket := f.restore()
+		restoredID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: new("key")}))(f).VersionId
+		f.putObject(bucket, "key", "2")
+		f.putObject(bucket, "key", "3")
+		f.moveReplication(source, bucket)
+		f.failRequests(http.StatusInternalServerError, func(r *http.Request) bool { return r.Method == http.MethodPut && r.URL.Query().Has("tagging") })
+		require(0, f.putTag(bucket, "key", restoredID, "new"))(f)
+		f.waitForRecoveryPoint()
+		f.deleteObject(target, "key", firstCopyID)
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
+	})
+}
+
+// The failback moves version 1 above the others, and the second failover must move both of them back.
+func TestSecondFailoverRestoresOrderOfItsBucket(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		f.putObject(bucket, "key", "2")
+		f.putObject(bucket, "key", "3")
+		f.moveReplication(source, bucket)
+		f.moveReplication(bucket, source)
+		f.moveReplication(source, bucket)
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
+	})
+}
+
+func TestFormerSourceWithClockAheadChangesNoOrder(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		origin := fmt.Sprintf("%x 0 1 null %d %x", f.BucketID+1, time.Now().Add(time.Hour).UnixMilli(), md5.Sum([]byte("1")))
+		f.putWithHeader(target, "key", "1", http.Header{"X-Amz-Meta-Tristore-Origin": {origin}})
+		f.startVersionedReplication(0, false, withMarkers)
+		secondID := ""
+		for _, content := range []string{"2", "3"} {
+			f.putObject(source, "key", content)
+			time.Sleep(3 * time.Second)
+			secondID = cmp.Or(secondID, *require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("key")}))(f).VersionId)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
+		f.deleteObject(target, "key", &secondID)
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "3"}})
 	})
 }
