@@ -35,7 +35,9 @@ type deletion struct {
 	batch *batch
 	// retryTime is zero unless the deletion has failed.
 	retryTime time.Time
-	isDone    bool
+	// repeatAge, unless zero, is the age of the event at which the deletion is repeated. nextRepeatAge replaces it once batch has succeeded.
+	repeatAge, nextRepeatAge time.Duration
+	isDone                   bool
 }
 
 // keyDeletions has the deletions of one key, oldest first.

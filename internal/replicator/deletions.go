@@ -19,6 +19,9 @@ const (
 
 // deleter reads one partition of the feed to its end, and applies each deletion that has stood for the delay.
 //
+// A copy whose request had an unknown outcome can arrive until lastRecheckDelay after the event. A deletion with a shorter
+// delay is therefore repeated at growing ages, until it was applied at that one.
+//
 // If the queue is full, it reads on only to watch the keys that it has. It returns to the first omitted event once those are done.
 type deleter struct {
 	*scheduler
@@ -115,12 +118,27 @@ func (d *deleter) readDeletions() error {
 func (d *deleter) findProofTime(w *worker, pending *deletion, now time.Time) time.Time {
 	switch {
 	case !w.hasStoodForDelay(pending.startTime, now):
+	case pending.repeatAge > 0 && !d.hasAge(pending, d.watermark, pending.repeatAge):
 	case !pending.deletesVersion && d.isAtEnd && now.Sub(d.watermark) < maxWatermarkAge:
 		return now
 	case w.hasStoodForDelay(pending.startTime, d.watermark):
 		return d.watermark
 	}
 	return time.Time{}
+}
+
+func (d *deleter) hasAge(pending *deletion, now time.Time, age time.Duration) bool {
+	return d.Source.Map().Header.ClockHistory.HasElapsed(pending.Time, now, age)
+}
+
+// chooseRepeatAge returns zero if no copy can arrive after proofTime.
+func (d *deleter) chooseRepeatAge(pending *deletion, proofTime time.Time) time.Duration {
+	for age := firstRecheckDelay; age <= lastRecheckDelay; age *= 4 {
+		if !d.hasAge(pending, proofTime, age) {
+			return age
+		}
+	}
+	return 0
 }
 
 // applyDueDeletions collects the results of the last ones, and starts the next. A deletion also waits for the follower
@@ -155,6 +173,7 @@ func (d *deleter) applyDueDeletions() error {
 		if pending.isDone = !due.isProved && !due.removesMarkers && due.keyDeletedUntil.IsZero() && !due.mayBeSent && !due.markerMayBeSent; pending.isDone {
 			continue
 		}
+		pending.nextRepeatAge = d.chooseRepeatAge(pending, proofTime)
 		if work == nil {
 			work = &keyWork{key: pending.Key, comparesAll: true}
 			workByKey[pending.Key], works = work, append(works, work)
@@ -174,7 +193,7 @@ func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.
 	due := dueDeletion{eventTime: pending.Time, removesMarkers: isStanding && (pending.deletesVersion || pending.Kind == feed.Deleted && w.destination.ReplicatesVersionDeletions)}
 	// A request was possible only if the deletion became due before the task started, and before it was cancelled.
 	mayBeSentUntil := func(end time.Time) bool {
-		return pending.retryTime.IsZero() && !d.resumeTime.IsZero() && w.hasStoodForDelay(pending.Time, d.resumeTime) && w.hasStoodForDelay(pending.Time, end)
+		return pending.retryTime.IsZero() && pending.repeatAge == 0 && !d.resumeTime.IsZero() && w.hasStoodForDelay(pending.Time, d.resumeTime) && w.hasStoodForDelay(pending.Time, end)
 	}
 	if pending.deletesVersion {
 		due.versionID, due.isProved = pending.VersionID, isStanding
@@ -190,16 +209,20 @@ func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.
 	return due
 }
 
-// collectResults keeps a failed deletion for a later retry.
+// collectResults keeps a failed deletion for a later retry, and a recent one for a repetition.
 func (d *deleter) collectResults() {
 	hasOnlyFailures := true
 	for _, pending := range d.queue.pending {
-		if pending.batch != nil && pending.batch.isDone() {
-			interval := failureRetryInterval
-			if d.task.GetFailure(pending.Key) == "" {
-				interval = unlistedRetryInterval
+		if finished := pending.batch; finished != nil && finished.isDone() {
+			pending.batch, pending.retryTime = nil, time.Time{}
+			switch {
+			case !finished.failedKeys[pending.Key]:
+				pending.isDone, pending.repeatAge = pending.nextRepeatAge == 0, pending.nextRepeatAge
+			case d.task.GetFailure(pending.Key) == "":
+				pending.retryTime = time.Now().Add(unlistedRetryInterval)
+			default:
+				pending.retryTime = time.Now().Add(failureRetryInterval)
 			}
-			pending.isDone, pending.retryTime, pending.batch = !pending.batch.failedKeys[pending.Key], time.Now().Add(interval), nil
 		}
 		hasOnlyFailures = hasOnlyFailures && (pending.isDone || pending.batch == nil && !pending.retryTime.IsZero())
 	}

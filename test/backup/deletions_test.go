@@ -142,3 +142,22 @@ func TestRefusedKeyDelaysNoOtherDeletion(t *testing.T) {
 		f.waitForJob("deletions", "the retry", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] == 3 && len(job.Failures) == 0 })
 	})
 }
+
+func TestLateCopyDoesNotOutliveItsDeletion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(10*time.Second, true, withoutMarkers)
+		lateRequests := f.delayRequests(http.MethodPut)
+		versionID := f.putObject(source, "key", "deleted")
+		sendLateRequest := <-lateRequests
+		f.interceptor.Store(nil)
+		f.waitForRecoveryPoint()
+		f.deleteObject(source, "key", versionID)
+		f.waitForJob("deletions", "the deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] > 0 })
+		if histories := f.readHistories(target, describeContent); len(histories["key"]) > 0 {
+			f.t.Fatalf("the target has %q before the late request, expected no copy", histories)
+		}
+		sendLateRequest()
+		f.waitForJob("deletions", "the repeated deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] > 1 })
+		f.expectContents(f.restore(), map[string][]string{})
+	})
+}

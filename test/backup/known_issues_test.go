@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
@@ -50,25 +49,6 @@ func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
 		if history := f.readHistories("restored", describeContent)["k"]; !slices.Equal(history, []string{"content of k"}) {
 			f.t.Errorf("the restored key k has %q, expected only its own version", history)
 		}
-	})
-}
-
-func TestLateCopyDoesNotOutliveItsDeletion(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["deleted"\]\], expected map\[\]`})
-	runWithCluster(t, func(f *fixture) {
-		f.startVersionedReplication(10*time.Second, true, withoutMarkers)
-		lateRequests := f.delayRequests(http.MethodPut)
-		versionID := f.putObject(source, "key", "deleted")
-		sendLateRequest := <-lateRequests
-		f.interceptor.Store(nil)
-		f.waitForRecoveryPoint()
-		f.deleteObject(source, "key", versionID)
-		f.waitForJob("deletions", "the deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] > 0 })
-		if histories := f.readHistories(target, describeContent); len(histories["key"]) > 0 {
-			f.t.Fatalf("the target has %q before the late request, expected no copy", histories)
-		}
-		sendLateRequest()
-		f.expectContents(f.restore(), map[string][]string{})
 	})
 }
 
