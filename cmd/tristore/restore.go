@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -63,6 +64,7 @@ func newRestoreCommand() *cobra.Command {
 
 The versions of each key keep their order, ETags, tags and metadata, and get new IDs and dates. The command needs only
 the two S3 endpoints. Run it again to continue after an interruption. It leaves a key unchanged if clients have written it.
+A local journal, with 8 bytes for each version, keeps a later run from undoing their deletions by version ID.
 
 Exit status: 0 every key is restored; 1 the command or some keys failed; 2 clients have written some keys.`,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -74,6 +76,13 @@ Exit status: 0 every key is restored; 1 the command or some keys failed; 2 clien
 			}
 			if restoration.Destination, err = to.open(); err != nil {
 				return err
+			}
+			if restoration.JournalDirectory == "" {
+				cacheDirectory, err := os.UserCacheDir()
+				if err != nil {
+					return fmt.Errorf("set --journal-directory: %w", err)
+				}
+				restoration.JournalDirectory = filepath.Join(cacheDirectory, "tristore", "restore")
 			}
 			err = runRestoration(command.Context(), restoration, command.ErrOrStderr())
 			report := restoration.Report()
@@ -90,6 +99,7 @@ Exit status: 0 every key is restored; 1 the command or some keys failed; 2 clien
 	to.register(command, "the bucket that receives the versions")
 	options := command.Flags()
 	options.StringVar(&restoration.Prefix, "prefix", "", "restore only the keys with this `prefix`")
+	options.StringVar(&restoration.JournalDirectory, "journal-directory", "", "the `directory` that records the restored versions (default: tristore/restore in the user's cache)")
 	options.IntVar(&restoration.Concurrency, "concurrency", 128, "the `count` of keys in progress")
 	options.BoolVar(&restoration.SkipsDeleteMarkers, "skip-delete-markers", false, "make the newest version of a deleted key current")
 	options.BoolVar(&printsJSON, "json", false, "print JSON")

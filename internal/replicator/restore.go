@@ -37,15 +37,19 @@ type RestoreReport struct {
 }
 
 // Restoration copies the versions of a replication's target into a versioned bucket, in the order of their origins.
-// It stores no progress: a key's versions in the destination show where an earlier run has stopped.
+// A key's versions in the destination show where an earlier run has stopped, and a restoreJournal which of them clients have deleted since.
 type Restoration struct {
 	Backup, Destination *RemoteBucket
 	Prefix              string
 	Concurrency         int
+	// JournalDirectory has one restoreJournal for each destination.
+	JournalDirectory string
 	// SkipsDeleteMarkers makes the newest version of each key current.
 	SkipsDeleteMarkers bool
 	// OnFailure receives the error of each conflict and failure, one at a time.
 	OnFailure func(key string, err error)
+
+	journal *restoreJournal
 
 	mutex  sync.Mutex
 	report RestoreReport
@@ -72,15 +76,19 @@ func (r *Restoration) addCount(counter *int64, delta int64) {
 }
 
 // Run returns nil once it has tried every key.
-func (r *Restoration) Run(ctx context.Context) error {
+func (r *Restoration) Run(ctx context.Context) (err error) {
 	if err := checkBucket(ctx, r.Destination); err != nil {
 		return fmt.Errorf("check the destination: %w", err)
 	}
 	if err := checkBucket(ctx, r.Backup); err != nil && !errors.Is(err, errUnversioned) {
 		return fmt.Errorf("check the backup: %w", err)
 	}
+	if r.journal, err = openRestoreJournal(r.JournalDirectory, r.Destination); err != nil {
+		return fmt.Errorf("open the journal of restored versions: %w", err)
+	}
+	defer func() { err = cmp.Or(err, r.journal.close()) }()
 	r.misplaced, r.aliased = map[string]string{}, map[string]bool{}
-	err := retryRestoreStep(ctx, func() (err error) {
+	err = retryRestoreStep(ctx, func() (err error) {
 		r.maxSlashCount, err = countLeadingSlashes(func(prefix string) (string, error) { return r.Backup.listBackup(prefix, "").reserved.peekKey(ctx) })
 		return err
 	})

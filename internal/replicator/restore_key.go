@@ -62,7 +62,10 @@ func (k *keyRestoration) run(ctx context.Context) error {
 		if presentCount = len(present); err != nil {
 			return err
 		}
-		return k.matchPresent(present)
+		if err := k.matchPresent(present); err != nil {
+			return err
+		}
+		return k.checkJournal(present)
 	})
 	if err != nil {
 		return err
@@ -70,6 +73,9 @@ func (k *keyRestoration) run(ctx context.Context) error {
 	k.addCount(&k.report.PresentVersions, int64(presentCount))
 	if presentCount < k.nextStep {
 		k.versionErr = fmt.Errorf("%w; delete its versions there, and restore it again", errLacksOlder)
+		if err := k.journal.addEntry(key, gapStep); err != nil {
+			return err
+		}
 	}
 	for index := k.nextStep; index < len(k.steps); index = max(index+1, k.nextStep) { // Another run may be ahead.
 		if err := k.restoreStep(ctx, index); err != nil {
@@ -196,8 +202,11 @@ func (k *keyRestoration) restoreStep(ctx context.Context, index int) error {
 	if isFaultOfCopy(err) && k.isNewestReadable(ctx, index) {
 		if err = write.attempt(ctx); isFaultOfCopy(err) {
 			k.versionErr = cmp.Or(k.versionErr, fmt.Errorf("skipped version %s of the backup: %w", write.copied.versionID, err))
-			return nil
+			return k.journal.addEntry(k.history.key, gapStep)
 		}
+	}
+	if err == nil {
+		err = k.journal.addEntry(k.history.key, k.formatStep(index))
 	}
 	switch {
 	case getRemoteError(err).code == "InvalidObjectState":

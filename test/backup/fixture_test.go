@@ -61,10 +61,11 @@ type fixture struct {
 	client *s3.Client
 	admin  *adminapi.Client
 	// The proxy fails this share of requests: half before they take effect, and half afterwards.
-	failurePercent atomic.Int32
-	interceptor    atomic.Pointer[interceptor]
-	requestCount   atomic.Int64
-	restoreCount   int
+	failurePercent   atomic.Int32
+	interceptor      atomic.Pointer[interceptor]
+	requestCount     atomic.Int64
+	restoreCount     int
+	journalDirectory string
 }
 
 // interceptor handles each request of the proxy. next forwards it to the cluster.
@@ -77,7 +78,7 @@ func runWithCluster(t *testing.T, test func(*fixture)) { runWithEnvironment(t, n
 func runWithEnvironment(t *testing.T, modifyEnvironment func(int, *node.Environment), test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, ctx: t.Context()}
+		f := &fixture{t: t, ctx: t.Context(), journalDirectory: t.TempDir()}
 		t.Cleanup(func() { time.Sleep(time.Second) }) // An HTTP transport finishes a dial after its request has ended.
 		f.Cluster = testcluster.New(t, testcluster.Options{
 			NodesPerSite: 3, DrivesPerNode: 2, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError, ModifyConfig: limitGateways, ModifyEnvironment: modifyEnvironment,
@@ -252,7 +253,7 @@ func (f *fixture) newRestoration(bucket string) *replicator.Restoration {
 			URL: "http://" + proxyAddress, Region: f.Config.Region, AccessKey: f.RootKey.AccessKey, SecretKey: f.RootKey.SecretKey, Bucket: name,
 		})
 	}
-	return &replicator.Restoration{Backup: open(target), Destination: open(bucket), Concurrency: 16, OnFailure: func(key string, err error) {
+	return &replicator.Restoration{Backup: open(target), Destination: open(bucket), Concurrency: 16, JournalDirectory: f.journalDirectory, OnFailure: func(key string, err error) {
 		f.t.Logf("restore %q: %v", key, err)
 	}}
 }

@@ -15,24 +15,6 @@ import (
 	"github.com/tristore/tristore/test/knownissue"
 )
 
-func TestSecondRestorationKeepsDeletionByVersionID(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["key":\["kept" "deleted"\]\], expected map\["key":\["kept"\]\]`})
-	runWithCluster(t, func(f *fixture) {
-		f.startVersionedReplication(0, false, withoutMarkers)
-		f.putObject(source, "key", "kept")
-		f.putObject(source, "key", "deleted")
-		f.waitForRecoveryPoint()
-		bucket := f.restore()
-		header, content := f.sendRequest(http.MethodGet, bucket, "key", "", "", nil)
-		if content != "deleted" {
-			f.t.Fatalf("the first restoration made %q current, expected the source's newest version", content)
-		}
-		f.deleteObject(bucket, "key", new(header.Get("X-Amz-Version-Id")))
-		f.restoreInto(bucket)
-		f.expectContents(bucket, map[string][]string{"key": {"kept"}})
-	})
-}
-
 func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the restored key k has \["content of k" "content of /k"\]`})
 	runWithCluster(t, func(f *fixture) {

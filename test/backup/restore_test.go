@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -263,6 +264,10 @@ func TestUnreadableOldVersionBlocksNoLaterOne(t *testing.T) {
 			}
 			f.expectContents("restored", map[string][]string{"key": {"2"}})
 		}
+		f.interceptor.Store(nil)
+		f.deleteAllVersions("restored") // The error names this remedy.
+		f.restoreInto("restored")
+		f.expectEqualToSource("restored")
 	})
 }
 
@@ -337,5 +342,44 @@ func TestFormerSourceWithClockAheadChangesNoOrder(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
 		f.deleteObject(target, "key", &secondID)
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", "3"}})
+	})
+}
+
+func TestSecondRestorationKeepsDeletionByVersionID(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.putObject(source, "key", "kept")
+		f.putObject(source, "key", "deleted")
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		header, content := f.sendRequest(http.MethodGet, bucket, "key", "", "", nil)
+		if content != "deleted" {
+			f.t.Fatalf("the first restoration made %q current, expected the source's newest version", content)
+		}
+		f.deleteObject(bucket, "key", new(header.Get("X-Amz-Version-Id")))
+		f.restoreInto(bucket)
+		f.expectContents(bucket, map[string][]string{"key": {"kept"}})
+	})
+}
+
+func TestRestorationRepeatsDeletedVersionsOnlyWithoutJournal(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putKeys([]string{"marked", "single"}, "1")
+		f.waitForRecoveryPoint()
+		f.deleteObject(source, "marked", nil)
+		f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket}))(f)
+		f.deleteObject(bucket, "marked", page.DeleteMarkers[0].VersionId)
+		f.deleteObject(bucket, "single", page.Versions[1].VersionId)
+		if report := f.restoreInto(bucket); report.Conflicts != 2 || report.Failures != 0 {
+			f.t.Errorf("the second restoration reported %+v, expected 2 conflicts", report)
+		}
+		f.expectContents(bucket, map[string][]string{"marked": {"1"}})
+		require(0, os.RemoveAll(f.journalDirectory))(f)
+		f.restoreInto(bucket)
+		f.expectEqualToSource(bucket)
 	})
 }
