@@ -27,7 +27,11 @@ import (
 var endpointURL = flag.String("backup.endpoint", "",
 	"the URL of a real service for the targets of TestRestoredBucketEqualsModel, with the key in $BACKUP_KEY and $BACKUP_SECRET; each seed leaves a bucket there")
 
-const maxLateness = 8 * time.Second
+const (
+	maxLateness = 8 * time.Second
+	// veryLateFactor makes a copy arrive after the deletion delay.
+	veryLateFactor = 6
+)
 
 // faultyTarget fails, refuses and delays the requests to the target, and watches its deletions.
 type faultyTarget struct {
@@ -35,6 +39,8 @@ type faultyTarget struct {
 	foreign                     foreignTarget
 	isFaulty, failsRestorations atomic.Bool
 	lateRequests                sync.WaitGroup
+	// delaysCopiesLonger applies veryLateFactor, and hasVeryLateCopy means that it was applied.
+	delaysCopiesLonger, hasVeryLateCopy atomic.Bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -45,6 +51,8 @@ type faultyTarget struct {
 	// absences has the periods in which the source has lacked each version.
 	absences      map[sourceVersion][]absence
 	deletionTimes map[sourceVersion][]time.Time
+	// copies is in the order of arrival.
+	copies []*storedCopy
 }
 
 type sourceVersion struct {
@@ -117,6 +125,8 @@ func (t *faultyTarget) serve(w http.ResponseWriter, r *http.Request, isTarget bo
 	key, _ := parseTargetKey(r)
 	isFaulty, isWrite := isTarget && t.isFaulty.Load(), r.Method != http.MethodGet && r.Method != http.MethodHead
 	switch {
+	case r.Header.Get(expiryHeader) != "":
+		forward(w, r)
 	case isFaulty && isWrite && key == "refused":
 		writeError(w, http.StatusForbidden, "AccessDenied")
 	case isFaulty && isWrite && choice < 15:
@@ -125,6 +135,10 @@ func (t *faultyTarget) serve(w http.ResponseWriter, r *http.Request, isTarget bo
 			late.Body = io.NopCloser(bytes.NewReader(require(io.ReadAll(r.Body))(t.fixture)))
 		}
 		sendTime := time.Now()
+		if t.delaysCopiesLonger.Load() && r.Header.Get(writeHeader) != "" {
+			lateness *= veryLateFactor
+			t.hasVeryLateCopy.Store(true)
+		}
 		t.logEvent("held %s %s", r.Method, r.URL)
 		t.lateRequests.Go(func() {
 			time.Sleep(lateness)
@@ -157,6 +171,7 @@ func (t *faultyTarget) apply(w http.ResponseWriter, r *http.Request, sendTime ti
 	defer t.mutex.Unlock()
 	if number, err := strconv.Atoi(r.Header.Get(writeHeader)); err == nil && response.Code == http.StatusOK {
 		t.sourcesByVersionID[versionID] = sourceVersion{number, strings.Fields(r.Header.Get("X-Amz-Meta-Tristore-Origin"))[3]}
+		t.copies = append(t.copies, parseStoredCopy(key, versionID, number, r.Header.Get("X-Amz-Meta-Tristore-Origin")))
 	}
 	if version, isCopy := t.sourcesByVersionID[r.URL.Query().Get("versionId")]; isCopy && r.Method == http.MethodDelete && !r.URL.Query().Has("tagging") {
 		t.deletionTimes[version] = append(t.deletionTimes[version], sendTime)

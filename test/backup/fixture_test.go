@@ -229,13 +229,20 @@ func (f *fixture) waitForRecoveryPoint() adminapi.Job {
 	return f.waitForJob("replication", "the recovery point", func(job adminapi.Job) bool { return job.CompleteUntil.After(now) })
 }
 
-func (f *fixture) startVerification() {
-	require(adminapi.VerifyReplication.Call(f.ctx, f.admin, adminapi.BucketRequest{Bucket: source}))(f)
+func (f *fixture) startVerification() { f.startVerificationOf(source) }
+
+func (f *fixture) startVerificationOf(bucket string) {
+	require(adminapi.VerifyReplication.Call(f.ctx, f.admin, adminapi.BucketRequest{Bucket: bucket}))(f)
 }
 
 func (f *fixture) verify() adminapi.Job {
 	f.t.Helper()
-	f.startVerification()
+	return f.verifyBucket(source)
+}
+
+func (f *fixture) verifyBucket(bucket string) adminapi.Job {
+	f.t.Helper()
+	f.startVerificationOf(bucket)
 	return f.waitForJob("verification", "the verification", func(job adminapi.Job) bool { return job.Finished })
 }
 

@@ -171,7 +171,12 @@ func hideNestedKeys(listing *http.Request, page []byte, next http.Handler, signe
 // sendRequest sends the header's values as they are, and requires a success.
 func (f *fixture) sendRequest(method, bucket, key, query, content string, header http.Header) (_ http.Header, body string) {
 	f.t.Helper()
-	address := &url.URL{Scheme: "http", Host: f.Config.Nodes[stableNodeIndex].S3Address, Path: "/" + bucket + "/" + key, RawQuery: query}
+	return f.sendRequestTo(f.Config.Nodes[stableNodeIndex].S3Address, method, bucket, key, query, content, header)
+}
+
+func (f *fixture) sendRequestTo(host, method, bucket, key, query, content string, header http.Header) (_ http.Header, body string) {
+	f.t.Helper()
+	address := &url.URL{Scheme: "http", Host: host, Path: "/" + bucket + "/" + key, RawQuery: query}
 	request := require(http.NewRequestWithContext(f.ctx, method, address.String(), strings.NewReader(content)))(f)
 	maps.Copy(request.Header, header)
 	require(0, f.newSigner().Sign(request, sigv4.UnsignedPayload, time.Now()))(f)

@@ -17,11 +17,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/replicator"
 )
 
 var (
 	firstSeed = flag.Uint64("backup.first-seed", 1, "the first seed of TestRestoredBucketEqualsModel")
-	seedCount = flag.Uint64("backup.seed-count", 3, "its count of seeds; any three in a row have the three versioning modes")
+	seedCount = flag.Uint64("backup.seed-count", 4, "its count of seeds; any three in a row have the three versioning modes, and four in eight have failovers")
 )
 
 const (
@@ -49,6 +50,13 @@ type model struct {
 	isUndeleted map[string]bool
 	// isNull has the writes that have created a null version. An overwrite leaves their copies.
 	isNull map[int]bool
+
+	switchesVersioning, hasFailovers bool
+	// bucket is the present source of the target, and heldWrites has the writes that it has had since it became that.
+	bucket     string
+	heldWrites map[int]bool
+	// writers has the bucket of each write.
+	writers map[int]string
 }
 
 // TestRestoredBucketEqualsModel applies a random history to the source while the target misbehaves. Once the jobs
@@ -68,6 +76,7 @@ func newModel(f *fixture, seed uint64) *model {
 		fixture: f, random: random, writes: map[string][]int{}, isUndeleted: map[string]bool{}, isNull: map[int]bool{},
 		versioning:        []types.BucketVersioningStatus{"", types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[seed%3],
 		replicatesMarkers: random.IntN(4) > 0, replicatesVersions: random.IntN(2) > 0,
+		hasFailovers: seed/4%2 == 1, bucket: source, heldWrites: map[int]bool{}, writers: map[int]string{},
 	}
 	for _, index := range random.Perm(len(modelKeys))[:6] {
 		m.keys = append(m.keys, modelKeys[index])
@@ -79,7 +88,7 @@ func newModel(f *fixture, seed uint64) *model {
 
 func (m *model) run() {
 	defer m.target.logEventsAfterFailure()
-	switchesVersioning := m.versioning == types.BucketVersioningStatusSuspended
+	m.switchesVersioning = m.versioning == types.BucketVersioningStatusSuspended
 	for range 5 {
 		m.applyWrite(m.chooseKey())
 	}
@@ -87,20 +96,41 @@ func (m *model) run() {
 		m.setVersioning(source, m.versioning)
 	}
 	m.addDestination(modelDelay, m.replicatesVersions)
-	m.startReplication(map[bool]types.DeleteMarkerReplicationStatus{true: withMarkers, false: withoutMarkers}[m.replicatesMarkers])
+	m.replicateBucket()
 	m.waitForRecoveryPoint()
+	if m.hasFailovers {
+		m.applyFailovers()
+	} else {
+		m.applyOperations(modelOperationCount)
+	}
+	time.Sleep(modelDelay + 5*time.Second)
+	m.target.endFaults()
+	m.waitUntilIdle()
+	m.checkRestoration("before")
+	m.verifyBucket(m.bucket)
+	m.checkRestoration("after")
+	if m.hasFailovers {
+		m.checkSecondRestoration("after")
+		m.target.expireOldestCopies()
+		m.verifyBucket(m.bucket)
+		m.checkRestoration("expired")
+	}
+	m.target.checkDeletionDelays()
+}
+
+func (m *model) applyOperations(count int) {
 	m.target.isFaulty.Store(true)
-	for range modelOperationCount {
+	for range count {
 		switch key, choice := m.chooseKey(), m.random.IntN(100); {
 		case choice < 42:
 			m.applyWrite(key)
 		case choice < 58:
-			m.applyChange(key, func() { m.deleteObject(source, key, nil) })
+			m.applyChange(key, func() { m.deleteObject(m.bucket, key, nil) })
 		case choice < 72 && m.versioning != "":
-			m.applyChange(key, func() { m.deleteObject(source, key, m.chooseVersion(key, true)) })
+			m.applyChange(key, func() { m.deleteObject(m.bucket, key, m.chooseVersion(key, true)) })
 		case choice < 88:
 			if versionID := m.chooseVersion(key, false); versionID != nil {
-				require(0, m.putTag(source, key, versionID, fmt.Sprint(m.random.IntN(3))))(m.fixture)
+				require(0, m.putTag(m.bucket, key, versionID, fmt.Sprint(m.random.IntN(3))))(m.fixture)
 			}
 		case choice < 94:
 			m.applyUndelete(key)
@@ -111,27 +141,23 @@ func (m *model) run() {
 			m.Start(gatewayIndex)
 			m.WaitUntilReady()
 		case choice < 97:
-			m.startVerification()
-		case switchesVersioning:
+			m.startVerificationOf(m.bucket)
+		case m.switchesVersioning && m.bucket == source:
 			m.versioning = []types.BucketVersioningStatus{types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[m.random.IntN(2)]
-			m.setVersioning(source, m.versioning)
+			m.setVersioning(m.bucket, m.versioning)
+		}
+		if m.hasFailovers && m.random.IntN(4) == 0 {
+			m.target.expireSupersededCopies()
 		}
 		time.Sleep([]time.Duration{0, 0, 0, 300 * time.Millisecond, 300 * time.Millisecond, time.Second, 3 * time.Second}[m.random.IntN(7)])
 	}
-	time.Sleep(modelDelay + 5*time.Second)
-	m.target.endFaults()
-	m.waitUntilIdle()
-	m.checkRestoration("before")
-	m.verify()
-	m.checkRestoration("after")
-	m.target.checkDeletionDelays()
 }
 
 func (m *model) chooseKey() string { return m.keys[m.random.IntN(len(m.keys))] }
 
 // chooseVersion returns nil if the key has none.
 func (m *model) chooseVersion(key string, includesMarkers bool) *string {
-	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: new(source), Prefix: &key}))(m.fixture)
+	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: &m.bucket, Prefix: &key}))(m.fixture)
 	var versionIDs []*string
 	for _, version := range page.Versions {
 		if *version.Key == key {
@@ -159,8 +185,9 @@ func (m *model) applyWrite(key string) {
 		header.Set("X-Amz-Tagging", "state=first")
 	}
 	header.Set(writeHeader, fmt.Sprint(m.writeCount))
+	m.writers[m.writeCount] = m.bucket
 	m.applyChange(key, func() {
-		versionID := m.putWithHeader(source, key, []string{"", "1", "2"}[m.random.IntN(3)], header)
+		versionID := m.putWithHeader(m.bucket, key, []string{"", "1", "2"}[m.random.IntN(3)], header)
 		m.writes[key], m.isNull[m.writeCount] = append(m.writes[key], m.writeCount), versionID == "" || versionID == "null"
 	})
 }
@@ -169,24 +196,36 @@ func (m *model) applyWrite(key string) {
 func (m *model) applyChange(key string, change func()) {
 	startTime := time.Now()
 	change()
-	present := m.listWrites(key)
-	m.target.recordPresence(key, present, startTime)
+	present, origins := m.listWritesAndOrigins(key)
+	for _, version := range present {
+		m.heldWrites[version.writeNumber] = true
+	}
+	m.target.recordPresence(key, slices.Concat(present, origins), startTime)
 	m.target.logEvent("source %q has %v", key, present)
 }
 
 // listWrites returns the key's versions, oldest first, and then the zero value if its current one is a delete marker.
-func (m *model) listWrites(key string) (versions []sourceVersion) {
-	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: new(source), Prefix: &key}))(m.fixture)
+func (m *model) listWrites(key string) []sourceVersion {
+	versions, _ := m.listWritesAndOrigins(key)
+	return versions
+}
+
+// listWritesAndOrigins also returns the versions from whose copies those were restored.
+func (m *model) listWritesAndOrigins(key string) (versions, origins []sourceVersion) {
+	page := require(m.client.ListObjectVersions(m.ctx, &s3.ListObjectVersionsInput{Bucket: &m.bucket, Prefix: &key}))(m.fixture)
 	for _, version := range slices.Backward(page.Versions) {
 		if *version.Key == key {
-			header, _ := m.sendRequest(http.MethodHead, source, key, "versionId="+*version.VersionId, "", nil)
+			header, _ := m.sendRequest(http.MethodHead, m.bucket, key, "versionId="+*version.VersionId, "", nil)
 			versions = append(versions, sourceVersion{require(strconv.Atoi(header.Get(writeHeader)))(m.fixture), *version.VersionId})
+			if fields := strings.Fields(header.Get(replicator.RestoredHeader)); len(fields) > 0 {
+				origins = append(origins, sourceVersion{versions[len(versions)-1].writeNumber, fields[3]})
+			}
 		}
 	}
 	if slices.ContainsFunc(page.DeleteMarkers, func(marker types.DeleteMarkerEntry) bool { return *marker.Key == key && *marker.IsLatest }) {
 		versions = append(versions, sourceVersion{})
 	}
-	return versions
+	return versions, origins
 }
 
 // applyUndelete covers every key that begins with prefix. A key that is live afterwards may have got its object as a new version.
@@ -194,7 +233,7 @@ func (m *model) applyUndelete(prefix string) {
 	client := m.NewRecoveryClient()
 	defer client.Close()
 	since := time.Now().Add(-time.Duration(1+m.random.IntN(10)) * time.Second)
-	request := recovery.UndeleteRequest{Bucket: source, Prefix: prefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+	request := recovery.UndeleteRequest{Bucket: m.bucket, Prefix: prefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
 	before := map[string][]sourceVersion{}
 	for _, key := range m.keys {
 		before[key] = m.listWrites(key)
@@ -219,7 +258,7 @@ func (m *model) applyUndelete(prefix string) {
 // waitUntilIdle returns once the jobs have had the time for their deletions and, after a crash, for a first recheck, and report no error.
 func (m *model) waitUntilIdle() {
 	m.waitForRecoveryPoint()
-	if time.Sleep(20 * time.Second); m.hasCrashed {
+	if time.Sleep(20 * time.Second); m.hasCrashed || m.target.hasVeryLateCopy.Load() {
 		time.Sleep(recheckTimeout - 20*time.Second)
 	}
 	m.WaitUntil(func() error {
@@ -270,7 +309,7 @@ func isSubsequence[Element comparable](part, whole []Element) bool {
 }
 
 func (m *model) checkBucket(bucket string) {
-	present, restored := m.readHistories(source, describeWrite), m.readHistories(bucket, describeWrite)
+	present, restored := m.readHistories(m.bucket, describeWrite), m.readHistories(bucket, describeWrite)
 	for key := range restored {
 		if len(m.writes[key]) == 0 {
 			m.t.Errorf("bucket %s has the key %q, which the source never had", bucket, key)
@@ -306,9 +345,13 @@ func (m *model) findDifference(key string, present, restored []string) string {
 	switch {
 	case !isSubsequence(present, restored):
 		return "lacks a version, or has other bytes, headers or tags"
+	case isDeleted && !isSourceDeleted:
+		return "is deleted"
+	case m.hasFailovers:
+		return m.findDifferenceAfterFailovers(key, present, restored, isSourceDeleted && !isDeleted)
 	case !isSubsequence(numbers, m.writes[key]):
 		return "has another order, or a version twice"
-	case isDeleted && !isSourceDeleted, m.replicatesMarkers && isSourceDeleted && !isDeleted:
+	case m.replicatesMarkers && isSourceDeleted && !isDeleted:
 		return "differs in whether it is deleted"
 	case m.versioning == "" && !isSourceDeleted && restored[len(restored)-1] != present[0]:
 		return "has another current version"
