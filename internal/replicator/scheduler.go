@@ -19,6 +19,9 @@ const (
 	maxKeysInFlight = 64
 	// maxRetriesInFlight is a separate limit for keys that have failed, so that they delay no other.
 	maxRetriesInFlight = 32
+	// An attempt that has lasted for slowAttemptTime counts toward maxSlowKeys instead, if the target answers other requests.
+	slowAttemptTime = 2 * time.Second
+	maxSlowKeys     = 1024
 	// A task reads no more events or listings while it has maxActiveKeys.
 	maxActiveKeys = 10_000
 	// maxFailingKeys may stay active although they belong in the failure list. That leaves room for the others, also in a scan.
@@ -84,11 +87,11 @@ type recheck struct {
 type scheduler struct {
 	*replication
 	*targetMonitor
-	task                   *jobs.Task
-	ctx                    context.Context
-	cancel                 context.CancelFunc
-	goroutines             sync.WaitGroup
-	firstSlots, retrySlots chan struct{}
+	task                              *jobs.Task
+	ctx                               context.Context
+	cancel                            context.CancelFunc
+	goroutines                        sync.WaitGroup
+	firstSlots, retrySlots, slowSlots chan struct{}
 	// keyFinished receives a value, unless it has one, whenever a key ends.
 	keyFinished      chan struct{}
 	lastFailureRetry time.Time
@@ -107,7 +110,7 @@ type scheduler struct {
 func (r *replication) startScheduler(ctx context.Context, task *jobs.Task) (*scheduler, error) {
 	s := &scheduler{
 		replication: r, task: task, lastFailureRetry: time.Now(), keyFinished: make(chan struct{}, 1),
-		firstSlots: make(chan struct{}, maxKeysInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight),
+		firstSlots: make(chan struct{}, maxKeysInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight), slowSlots: make(chan struct{}, maxSlowKeys),
 		active: map[string]*submission{}, memories: map[string]keyMemory{}, rechecks: map[string]recheck{},
 	}
 	s.targetMonitor = newTargetMonitor(r, task)
@@ -307,7 +310,7 @@ func (a *keyAttempts) runAttempt(key, listedError string) (startTime time.Time, 
 	}
 	select {
 	case slots <- struct{}{}:
-		defer func() { <-slots }()
+		defer a.watchSlot(slots)()
 	case <-a.ctx.Done():
 		return startTime, a.ctx.Err()
 	}
@@ -334,6 +337,28 @@ func (a *keyAttempts) runAttempt(key, listedError string) (startTime time.Time, 
 	}
 	a.work.hasFailed = err != nil
 	return startTime, err
+}
+
+// watchSlot exchanges an attempt's slot in slots for one of slowSlots once the attempt is slow. release frees the one that it has.
+func (s *scheduler) watchSlot(slots chan struct{}) (release func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	heldSlots := make(chan chan struct{}, 1)
+	timer := time.AfterFunc(slowAttemptTime, func() {
+		s.waitForCheck(ctx)
+		select {
+		case s.slowSlots <- struct{}{}:
+			<-slots
+			heldSlots <- s.slowSlots
+		case <-ctx.Done():
+			heldSlots <- slots
+		}
+	})
+	return func() {
+		if cancel(); timer.Stop() {
+			heldSlots <- slots
+		}
+		<-<-heldSlots
+	}
 }
 
 func (a *keyAttempts) listFailure(err error, isNew bool) (isListed bool) {

@@ -20,10 +20,12 @@ const (
 	backlogAge = 10 * time.Second
 	// maxBackgroundStall is how long a background read may go without a byte.
 	maxBackgroundStall = 5 * time.Minute
+	// maxReadsInFlight bounds the memory of a task's reads, however many of its keys are slow.
+	maxReadsInFlight = maxKeysInFlight * maxPartsInFlight
 )
 
 // sendSource reads a part twice, because the index has no MD5 of it, and a target with Object Lock requires one in the request's header.
-func (r *replication) sendSource(ctx context.Context, version *object.Object, partNumber int, send sendFunc) error {
+func (w *worker) sendSource(ctx context.Context, version *object.Object, partNumber int, send sendFunc) error {
 	digest, _ := parseETag(version.ETag)
 	offset, size := int64(0), version.Size
 	if partNumber > 0 {
@@ -32,7 +34,7 @@ func (r *replication) sendSource(ctx context.Context, version *object.Object, pa
 		}
 		size = version.Parts[partNumber-1].Size
 		hash := md5.New()
-		if err := r.writeSource(ctx, hash, version, offset, size); err != nil {
+		if err := w.writeSource(ctx, hash, version, offset, size); err != nil {
 			return translateReadError(err)
 		}
 		digest = hash.Sum(nil)
@@ -42,7 +44,7 @@ func (r *replication) sendSource(ctx context.Context, version *object.Object, pa
 	reader, writer := io.Pipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := r.writeSource(ctx, writer, version, offset, size)
+		err := w.writeSource(ctx, writer, version, offset, size)
 		readResult <- err
 		writer.CloseWithError(err)
 	}()
@@ -74,13 +76,19 @@ func translateReadError(err error) error {
 }
 
 // writeSource continues a background read that has had to wait for too long, because that is no fault of the version.
-func (r *replication) writeSource(ctx context.Context, output io.Writer, version *object.Object, offset, size int64) error {
-	if r.Now().Sub(version.Modified).Abs() < backlogAge {
-		return r.Store.WriteRange(ctx, output, version, offset, size)
+func (w *worker) writeSource(ctx context.Context, output io.Writer, version *object.Object, offset, size int64) error {
+	select {
+	case w.readSlots <- struct{}{}:
+		defer func() { <-w.readSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if w.Now().Sub(version.Modified).Abs() < backlogAge {
+		return w.Store.WriteRange(ctx, output, version, offset, size)
 	}
 	counter := &countingWriter{Writer: output, lastWriteTime: time.Now()}
 	for backoff := (jobs.Backoff{}); ; {
-		err := r.BackgroundStore.WriteRange(ctx, counter, version, offset+counter.byteCount, size-counter.byteCount)
+		err := w.BackgroundStore.WriteRange(ctx, counter, version, offset+counter.byteCount, size-counter.byteCount)
 		hasWaited := errors.Is(err, flow.ErrMemoryExhausted) || errors.Is(err, flow.ErrReadsOverloaded) || errors.Is(err, context.DeadlineExceeded)
 		if !hasWaited || time.Since(counter.lastWriteTime) > maxBackgroundStall || !backoff.Wait(ctx) {
 			return err

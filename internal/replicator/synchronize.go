@@ -30,6 +30,8 @@ type worker struct {
 	destination destination.Destination
 	// hasStoredCorruption means that the task has stored a corruptCount.
 	hasStoredCorruption *atomic.Bool
+	// readSlots is shared by the workers of the task.
+	readSlots chan struct{}
 }
 
 func (r *replication) writesExplicitOrigins() bool {

@@ -23,10 +23,10 @@ type targetCheck struct {
 
 // targetMonitor follows the replacements of a task's destination, and tells an outage of the target from the errors of single keys.
 type targetMonitor struct {
-	source              *replication
-	reporter            *jobs.Task
-	checkRequests       chan struct{}
-	hasStoredCorruption atomic.Bool
+	source                   *replication
+	reporter                 *jobs.Task
+	checkRequests, readSlots chan struct{}
+	hasStoredCorruption      atomic.Bool
 
 	mutex       sync.Mutex
 	target      *RemoteBucket
@@ -36,7 +36,9 @@ type targetMonitor struct {
 }
 
 func newTargetMonitor(r *replication, task *jobs.Task) *targetMonitor {
-	return &targetMonitor{source: r, reporter: task, checkRequests: make(chan struct{}, 1), nextCheck: &targetCheck{done: make(chan struct{})}}
+	return &targetMonitor{
+		source: r, reporter: task, checkRequests: make(chan struct{}, 1), readSlots: make(chan struct{}, maxReadsInFlight), nextCheck: &targetCheck{done: make(chan struct{})},
+	}
 }
 
 // openTarget applies a replacement of the destination. One with another URL ends the job.
@@ -68,6 +70,7 @@ func (m *targetMonitor) getWorker(ctx context.Context) (*worker, error) {
 	}
 	return &worker{
 		replication: m.source, task: m.reporter, target: target, traits: target.traits.Load(), destination: opened, hasStoredCorruption: &m.hasStoredCorruption,
+		readSlots: m.readSlots,
 	}, nil
 }
 

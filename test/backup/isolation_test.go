@@ -164,3 +164,26 @@ func TestEveryUploadKeepsItsCondition(t *testing.T) {
 		}
 	})
 }
+
+func TestManySlowKeysDelayNoOther(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const slowKeyCount = 64
+		f.startVersionedReplication(0, false, withoutMarkers)
+		keys := f.listPartitionKeys(1 + slowKeyCount)
+		fastKey, slowKeys := keys[0], keys[1:]
+		var slowRequestCount atomic.Int32
+		f.failRequests(http.StatusGatewayTimeout, func(r *http.Request) bool {
+			if key, _ := parseTargetKey(r); r.Method != http.MethodPut || !slices.Contains(slowKeys, key) {
+				return false
+			}
+			slowRequestCount.Add(1)
+			timing.Sleep(r.Context(), 45*time.Second)
+			return true
+		})
+		f.putKeys(slowKeys, "slow")
+		f.waitForJob("replication", "the uploads of the slow keys", func(adminapi.Job) bool { return slowRequestCount.Load() >= slowKeyCount })
+		f.putObject(source, fastKey, "fast")
+		time.Sleep(10 * time.Second)
+		f.expectContents(target, map[string][]string{fastKey: {"fast"}})
+	})
+}

@@ -1,17 +1,12 @@
 package backup_test
 
 import (
-	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/tristore/tristore/internal/admin/adminapi"
-	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/test/knownissue"
 )
 
@@ -46,29 +41,5 @@ func TestLongKeyThatNeedsAliasIsRestored(t *testing.T) {
 			f.t.Errorf("the key of %d bytes failed: %s", len(key), failure)
 		}
 		f.expectEqualToSource(f.restore())
-	})
-}
-
-func TestManySlowKeysDelayNoOther(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket target has map\[\], expected map\["\d+":\["fast"\]\]`})
-	runWithCluster(t, func(f *fixture) {
-		const slowKeyCount = 64
-		f.startVersionedReplication(0, false, withoutMarkers)
-		keys := f.listPartitionKeys(1 + slowKeyCount)
-		fastKey, slowKeys := keys[0], keys[1:]
-		var slowRequestCount atomic.Int32
-		f.failRequests(http.StatusGatewayTimeout, func(r *http.Request) bool {
-			if key, _ := parseTargetKey(r); r.Method != http.MethodPut || !slices.Contains(slowKeys, key) {
-				return false
-			}
-			slowRequestCount.Add(1)
-			timing.Sleep(r.Context(), 45*time.Second)
-			return true
-		})
-		f.putKeys(slowKeys, "slow")
-		f.waitForJob("replication", "the uploads of the slow keys", func(adminapi.Job) bool { return slowRequestCount.Load() >= slowKeyCount })
-		f.putObject(source, fastKey, "fast")
-		time.Sleep(10 * time.Second)
-		f.expectContents(target, map[string][]string{fastKey: {"fast"}})
 	})
 }
