@@ -192,29 +192,28 @@ type backupListing struct {
 	direct, reserved *listing[*remoteVersion]
 	// reservedErr is the refusal to list the reserved names, which a key that is limited to a prefix cannot write either.
 	reservedErr error
+	// unknownKeyErrors has the aliases of long keys that the listing has omitted, because it cannot read those keys.
+	unknownKeyErrors map[string]error
 }
 
 func (b *RemoteBucket) listBackup(prefix, startAfter string) *backupListing {
-	marker := strings.TrimSuffix(formatAlias(startAfter), "-") + "."
+	marker := formatKeyName(startAfter) + "." // It precedes the long keys with that beginning.
 	if startAfter == "" {
 		marker = ""
 	}
-	reserved := b.listVersions(truncateName(formatReservedPrefix(prefix)), truncateName(marker), maxPageSize)
-	return newBackupListing(b.listVersions(prefix, startAfter, maxPageSize), reserved, func(key string) bool {
+	unknownKeyErrors := map[string]error{}
+	reserved := b.sortByKey(b.listVersions(formatReservedPrefix(prefix), marker, maxPageSize), func(alias string, err error) { unknownKeyErrors[alias] = err })
+	reserved.getKey = func(version *remoteVersion) string { return version.sourceKey }
+	l := newBackupListing(b.listVersions(prefix, startAfter, maxPageSize), reserved, func(key string) bool {
 		return strings.HasPrefix(key, prefix) && key > startAfter
 	})
+	l.unknownKeyErrors = unknownKeyErrors
+	return l
 }
-
-// truncateName keeps a bound of a listing within the limit of keys.
-func truncateName(name string) string { return name[:min(len(name), maxNameLength)] }
 
 func newBackupListing(direct, reserved *listing[*remoteVersion], isSelected func(key string) bool) *backupListing {
 	l := &backupListing{direct: direct, reserved: reserved}
 	direct.isSkipped = func(version *remoteVersion) bool { return isReservedName(version.key) }
-	reserved.getKey = func(version *remoteVersion) string {
-		key, _ := parseReservedName(version.key)
-		return key
-	}
 	reserved.isSkipped = func(version *remoteVersion) bool { return !isSelected(reserved.getKey(version)) }
 	reserved.isEmptyAfter = func(err error) bool {
 		if getRemoteError(err).code == "AccessDenied" {
@@ -227,9 +226,10 @@ func newBackupListing(direct, reserved *listing[*remoteVersion], isSelected func
 
 // readHistory lists one key. A target has no version of a name that it rejects.
 func (b *RemoteBucket) readHistory(ctx context.Context, key string) (*backupHistory, error) {
-	alias := formatAlias(key)
-	l := newBackupListing(b.listVersions(key, "", 8*keyPageSize), b.listVersions(alias, "", maxPageSize), func(other string) bool { return other == key })
-	l.direct.isComplete, l.reserved.isComplete = isReservedName(key), len(alias) > maxNameLength
+	reserved := b.listVersions(formatAlias(key), "", maxPageSize)
+	reserved.getKey = func(*remoteVersion) string { return key }
+	l := newBackupListing(b.listVersions(key, "", 8*keyPageSize), reserved, func(other string) bool { return other == key })
+	l.direct.isComplete = isReservedName(key)
 	l.direct.isEmptyAfter = func(err error) bool { return isNameRefused(err) && getRemoteError(err).status == http.StatusBadRequest }
 	l.direct.isSkipped = nil
 	return l.takeHistory(ctx, key)

@@ -401,16 +401,15 @@ func (c *comparison) doubtVersion(copied *remoteVersion, err error) {
 	}
 }
 
-// addRecord does nothing if the record exists, or cannot: its name is too long, or the target's key is limited to a prefix.
+// addRecord does nothing if the record exists, or cannot, because the target's key is limited to a prefix.
 func (c *comparison) addRecord(ctx context.Context, suffix string) error {
-	name := formatAlias(c.work.key) + suffix
-	if c.backup.hasRecord(suffix) || !c.writesExplicitOrigins() || len(formatAlias(c.work.key))+maxSuffixLength > maxNameLength {
+	if c.backup.hasRecord(suffix) || !c.writesExplicitOrigins() {
 		return nil
 	}
 	if err := c.checkFreshness(); err != nil {
 		return err
 	}
-	record, err := c.target.putRecord(ctx, name)
+	record, err := c.target.putRecord(ctx, c.work.key, suffix)
 	if err == nil {
 		c.backup.records = append(c.backup.records, record)
 	} else if getRemoteError(err).code == "AccessDenied" && suffix == doubtRecord {

@@ -3,7 +3,6 @@ package replicator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 
@@ -109,8 +108,6 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 	}
 	stored := getSourceHeaders(version)
 	switch {
-	case len(request.name) > maxNameLength:
-		return nil, nil, fmt.Errorf("%w, and its alias has %d bytes, expected at most %d", errUnusableName, len(request.name), maxNameLength)
 	case current != nil && isNullVersionID(current.versionID) && current.origin != nil && current.isDurable() && entry.VersionID != object.NullVersionID:
 		return nil, nil, errSingleVersion
 	case hasOriginIn(stored.Get(originHeader), w.bucket.Id):
@@ -131,7 +128,9 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 		if storageClass := w.findRule(entry.Key, version.Metadata.Tags).StorageClass; storageClass != "" {
 			header.Set("X-Amz-Storage-Class", storageClass)
 		}
-		u.header = header
+		if u.header = header; request.name != entry.Key {
+			addKeyTail(header, entry.Key)
+		}
 		return w.target.putVersion(ctx, u)
 	}
 	created, err := put(encodeHeaders(stored, &source, request.mustPack))

@@ -125,6 +125,7 @@ func (v *remoteVersion) decodeHeaders() (_ http.Header, isExact bool) {
 			native.Set(name, strings.Join(values, ","))
 		}
 	}
+	removeKeyTail(native, v.key)
 	if _, formerOrigins := parseOrigin(v.header.Get(originHeader)); formerOrigins != "" {
 		native.Set(originHeader, formerOrigins)
 	}

@@ -213,6 +213,8 @@ type remoteVersion struct {
 	size                     int64
 	modified                 time.Time
 	isLatest, isDeleteMarker bool
+	// sourceKey is the key of a reserved name, in the listing of sortByKey.
+	sourceKey string
 	// readHeader sets the remaining fields. origin is nil for a version that is no copy.
 	header http.Header
 	origin *origin

@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"crypto/sha256"
 	"encoding/base32"
 	"slices"
 	"strconv"
@@ -10,12 +11,18 @@ import (
 // A reserved name is reservedPrefix, a source key in base32, "-", and a suffix. Reserved names sort as their keys do.
 // Without a suffix it is the key's alias, which has the copies if the target cannot store them under the key itself.
 // Otherwise it is a record: an empty object whose name states a fact about the key.
+//
+// The name of a long key has only its first maxEncodedBytes, hashSeparator and a hash. Those of one such beginning sort by
+// their hashes, and each object under them has the rest of its key in keyTailHeader.
 const (
 	reservedPrefix = ".tristore-keys/"
 	// maxSegmentLength leaves room for a suffix in a file name of 255 bytes.
 	maxSegmentLength = 192
-	maxSuffixLength  = 40
 	maxNameLength    = 1024
+	// maxEncodedBytes leaves 75 bytes of maxNameLength for a suffix.
+	maxEncodedBytes = 560
+	hashSeparator   = "_"
+	keyHashBytes    = 20
 )
 
 // The suffixes of records.
@@ -38,28 +45,48 @@ func formatEncodedName(encoded string) string {
 	return reservedPrefix + strings.Join(segments, "/")
 }
 
+func truncateKey(key string) string { return key[:min(len(key), maxEncodedBytes)] }
+
+// formatKeyName returns the part of a reserved name that encodes key, or its beginning.
+func formatKeyName(key string) string {
+	return formatEncodedName(nameEncoding.EncodeToString([]byte(truncateKey(key))))
+}
+
 func formatAlias(key string) string {
-	return formatEncodedName(nameEncoding.EncodeToString([]byte(key))) + "-"
+	if len(key) <= maxEncodedBytes {
+		return formatKeyName(key) + "-"
+	}
+	hash := sha256.Sum256([]byte(key))
+	return formatKeyName(key) + hashSeparator + nameEncoding.EncodeToString(hash[:keyHashBytes]) + "-"
 }
 
 // formatReservedPrefix returns a prefix of the reserved names of all keys that begin with prefix.
 func formatReservedPrefix(prefix string) string {
 	const bitsPerCharacter = 5
+	prefix = truncateKey(prefix)
 	return formatEncodedName(nameEncoding.EncodeToString([]byte(prefix))[:8*len(prefix)/bitsPerCharacter])
 }
 
-// parseReservedName returns an empty key for any other name.
+// parseReservedName returns an empty key for any other name, and only the beginning of a long key.
 func parseReservedName(name string) (key, suffix string) {
 	rest, isReserved := strings.CutPrefix(name, reservedPrefix)
 	if !isReserved {
 		return "", ""
 	}
-	encoded, suffix, _ := strings.Cut(rest, "-")
+	encoded, suffix, hasSuffix := strings.Cut(rest, "-")
+	encoded, hash, isLong := strings.Cut(encoded, hashSeparator)
 	decoded, err := nameEncoding.DecodeString(strings.ReplaceAll(encoded, "/", ""))
-	if err != nil || formatAlias(string(decoded))+suffix != name {
+	if err != nil || !hasSuffix || formatKeyName(string(decoded)) != reservedPrefix+encoded ||
+		isLong && (len(decoded) != maxEncodedBytes || len(hash) != nameEncoding.EncodedLen(keyHashBytes)) {
 		return "", ""
 	}
 	return string(decoded), suffix
+}
+
+// isNameOfLongKey reports whether name is a reserved name with a hash.
+func isNameOfLongKey(name string) bool {
+	key, suffix := parseReservedName(name)
+	return len(key) == maxEncodedBytes && name != formatAlias(key)+suffix
 }
 
 func isReservedName(name string) bool {

@@ -117,6 +117,9 @@ func (r *Restoration) Run(ctx context.Context) (err error) {
 	if backup.reservedErr != nil {
 		r.addFailure(reservedPrefix, fmt.Errorf("the keys that the backup holds below this prefix are missing, if it has any: %w", backup.reservedErr))
 	}
+	for alias, err := range backup.unknownKeyErrors {
+		r.addFailure(alias, fmt.Errorf("the key of this alias cannot be read: %w", err))
+	}
 	for source, name := range r.misplaced {
 		if !r.aliased[source] {
 			r.addFailure(name, errors.New("the backup holds a version of another key under this name, and nowhere else"))

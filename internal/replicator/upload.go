@@ -92,10 +92,10 @@ func (b *RemoteBucket) putVersion(ctx context.Context, u *upload) (*remoteVersio
 }
 
 // putRecord stores an empty object.
-func (b *RemoteBucket) putRecord(ctx context.Context, name string) (*remoteVersion, error) {
+func (b *RemoteBucket) putRecord(ctx context.Context, key, suffix string) (*remoteVersion, error) {
 	digest := md5.Sum(nil)
 	return b.sendUpload(ctx, &upload{
-		key: name, header: http.Header{"Content-Type": {defaultContentType}},
+		key: formatAlias(key) + suffix, header: addKeyTail(http.Header{"Content-Type": {defaultContentType}}, key),
 		sendContent: func(_ context.Context, _ int, send sendFunc) error { return send(nil, 0, digest[:]) },
 	})
 }

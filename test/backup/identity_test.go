@@ -402,3 +402,51 @@ func TestPrefixRuleSendsNoMarkerOutsidePrefix(t *testing.T) {
 		f.expectEqualToSource(f.restore())
 	})
 }
+
+func TestLongKeyThatNeedsAliasIsRestored(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for _, length := range []int{626, 627} {
+			f.putObject(source, ("a//" + strings.Repeat("directory/", 63))[:length], "content")
+		}
+		for key, failure := range f.waitForRecoveryPoint().Failures {
+			f.t.Errorf("the key of %d bytes failed: %s", len(key), failure)
+		}
+		f.expectEqualToSource(f.restore())
+	})
+}
+
+func TestLongKeysWithOneBeginningAreRestoredAndVerified(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.startVersionedReplication(0, false, withMarkers)
+		longest := ("a//" + strings.Repeat("directory/", 103))[:1024]
+		keys := []string{longest[:559], longest[:560], longest[:561], longest, "b//"}
+		for number := range 6 {
+			keys = append(keys, fmt.Sprint(longest[:700], number))
+		}
+		f.putKeys(keys, "1")
+		f.putWithHeader(source, longest, "2", http.Header{"X-Amz-Meta-Tristore-Key": {"own"}})
+		f.waitForRecoveryPoint()
+		f.deleteObject(source, keys[6], nil)
+		f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		f.expectNoFailure()
+		if job := f.verify(); job.Counts["copied_versions"]+job.Counts["extra_versions"] != 0 || job.Counts["verified_versions"] != int64(len(keys)+1) {
+			f.t.Errorf("the verification counted %v, expected only verified versions", job.Counts)
+		}
+		f.expectEqualToSource(f.restore())
+
+		f.createBucket("part")
+		restoration := f.newRestoration("part")
+		restoration.Prefix = keys[5]
+		require(0, restoration.Run(f.ctx))(f)
+		f.expectContents("part", map[string][]string{keys[5]: {"1"}})
+
+		f.failRequests(http.StatusForbidden, func(r *http.Request) bool { return r.Method == http.MethodHead && strings.Contains(r.URL.Path, "_") })
+		f.createBucket("unreadable")
+		if report := f.restoreInto("unreadable"); report.Failures != 8 || report.Keys != 3 {
+			f.t.Errorf("the restoration reported %+v, expected a failure for each of the 8 long keys", report)
+		}
+	})
+}

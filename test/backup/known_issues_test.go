@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -26,20 +25,5 @@ func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
 		if history := f.readHistories("restored", describeContent)["k"]; !slices.Equal(history, []string{"content of k"}) {
 			f.t.Errorf("the restored key k has %q, expected only its own version", history)
 		}
-	})
-}
-
-func TestLongKeyThatNeedsAliasIsRestored(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the key of 627 bytes failed: .*its alias has 1025 bytes`})
-	runWithCluster(t, func(f *fixture) {
-		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
-		f.startVersionedReplication(0, false, withoutMarkers)
-		for _, length := range []int{626, 627} {
-			f.putObject(source, ("a//" + strings.Repeat("directory/", 63))[:length], "content")
-		}
-		for key, failure := range f.waitForRecoveryPoint().Failures {
-			f.t.Errorf("the key of %d bytes failed: %s", len(key), failure)
-		}
-		f.expectEqualToSource(f.restore())
 	})
 }
