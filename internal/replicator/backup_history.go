@@ -17,6 +17,8 @@ type backupHistory struct {
 	records         []*remoteVersion
 	// copies has the copies of each source version, best first. indexCopies sets it.
 	copies map[versionIdentity][]*remoteVersion
+	// disownsAmbiguous means that the origin of one of them has that flag.
+	disownsAmbiguous bool
 	// sorted, unless nil, and positionsMs are the results of sortBestCopies for the present copies.
 	sorted      []*remoteVersion
 	positionsMs map[versionIdentity]int64
@@ -86,6 +88,7 @@ func (h *backupHistory) indexCopy(version *remoteVersion) {
 	if !h.isCopy(version) {
 		return
 	}
+	h.disownsAmbiguous = h.disownsAmbiguous || version.origin.disownsAmbiguous
 	copies := h.copies[version.origin.versionIdentity]
 	index := slices.IndexFunc(copies, func(other *remoteVersion) bool {
 		order := cmp.Or(compareFlags(version.isIntact, other.isIntact), compareFlags(version.isDurable(), other.isDurable()),
@@ -123,7 +126,7 @@ func (h *backupHistory) sortBestCopies() []*remoteVersion {
 		return h.sorted
 	}
 	for _, version := range slices.Backward(h.listVersions()) {
-		if h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version {
+		if h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version && !h.isDisowned(version) {
 			h.sorted = append(h.sorted, version)
 		}
 	}
@@ -172,7 +175,7 @@ func (h *backupHistory) findDecisiveCopy() (decisive *remoteVersion, hasMarker b
 		switch {
 		case version.isDeleteMarker:
 			marker = cmp.Or(marker, version)
-		case h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version &&
+		case h.isCopy(version) && h.getBestCopy(version.origin.versionIdentity) == version && !h.isDisowned(version) &&
 			(version == newest || version.origin.revision > 0 || !version.origin.isExplicit()):
 			// An endpoint may list its noncurrent delete markers apart from the versions.
 			return version, marker != nil && (marker.isLatest || !marker.modified.Before(version.modified))

@@ -22,6 +22,8 @@ type comparison struct {
 	work *keyWork
 	// name receives the copies: the key or its alias.
 	name string
+	// newest is the source's newest version that is no delete marker, or the zero value.
+	newest object.ListEntry
 	// isStale means that the listings may be minutes old.
 	isStale bool
 	// needsExplicitCopies is the result of mayHaveCopyOfOtherKey.
@@ -43,6 +45,9 @@ type comparison struct {
 // compareHistories continues after a version that fails by itself, and returns its error at the end.
 func (w *worker) compareHistories(ctx context.Context, work *keyWork, listed *histories, isStale bool) error {
 	c := comparison{worker: w, histories: listed, work: work, name: work.key, isStale: isStale}
+	if index := slices.IndexFunc(listed.source, func(entry object.ListEntry) bool { return !entry.IsDeleteMarker }); index >= 0 {
+		c.newest = listed.source[index]
+	}
 	// The target has the key and does not list it, or takes it for another key.
 	work.needsAlias = work.needsAlias || work.isPresent && len(listed.backup.direct) == 0
 	work.isPresent = false
@@ -91,11 +96,10 @@ func (c *comparison) run(ctx context.Context) (err error) {
 	if err := c.deleteVersions(ctx); err != nil {
 		return err
 	}
-	newestIndex := slices.IndexFunc(c.source, func(entry object.ListEntry) bool { return !entry.IsDeleteMarker })
-	for index, entry := range slices.Backward(c.source) {
+	for _, entry := range slices.Backward(c.source) {
 		if !entry.IsDeleteMarker && c.includesVersion(entry.VersionID) {
 			_, isRestored := c.restoredFrom[entry.VersionID]
-			c.movesVersion = index == newestIndex && !isRestored
+			c.movesVersion = entry.VersionID == c.newest.VersionID && !isRestored
 			if err := c.skipVersionError(c.synchronizeVersion(ctx, entry)); err != nil {
 				return err
 			}
@@ -221,7 +225,7 @@ func (c *comparison) getCopyIdentity(entry object.ListEntry) versionIdentity {
 // findCopy returns the copy of entry that a restoration would use, or nil unless that copy is there to stay.
 func (c *comparison) findCopy(entry object.ListEntry) *remoteVersion {
 	best := c.backup.getBestCopy(c.getCopyIdentity(entry))
-	if best == nil || !best.isDurable() || best.key != c.name && c.writesExplicitOrigins() || slices.Contains(c.work.doubtfulIDs, best.versionID) {
+	if best == nil || !best.isDurable() || c.backup.isDisowned(best) || best.key != c.name && c.writesExplicitOrigins() || slices.Contains(c.work.doubtfulIDs, best.versionID) {
 		return nil
 	}
 	return best
@@ -237,7 +241,7 @@ func (c *comparison) synchronizeVersion(ctx context.Context, entry object.ListEn
 	switch {
 	case copied == nil && c.work.verifies && c.backup.getBestCopy(c.getCopyIdentity(entry)) == nil:
 		return c.repairCopy(ctx, entry, "the target keeps no copy with its origin", false)
-	case copied == nil || c.isMisordered(entry, copied) || c.precedesOlderVersion(copied) || c.needsExplicitCopies && isAmbiguous(copied):
+	case copied == nil || c.isMisordered(entry, copied) || c.precedesOlderVersion(copied) || c.needsExplicitCopies && isAmbiguous(copied) || c.mustDisownAmbiguous(entry):
 		return c.addCopy(ctx, entry, false)
 	case c.work.verifies:
 		return c.verifyCopy(ctx, entry, copied)
@@ -315,7 +319,7 @@ func (c *comparison) chooseOrigin(entry object.ListEntry) origin {
 	if isRestored {
 		source = *from.origin
 	}
-	source.followsGap, source.isMoved = c.versionErr != nil, c.needsExplicitCopies
+	source.followsGap, source.disownsAmbiguous = c.versionErr != nil, c.mustDisownAmbiguous(entry)
 	source.positionMs = c.choosePositionMs(source.versionIdentity)
 	for identity, copies := range c.backup.copies {
 		for _, copied := range copies {

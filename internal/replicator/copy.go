@@ -115,7 +115,7 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 	case w.writesExplicitOrigins():
 		source.keyDigest, source.headerDigest = computeDigest(entry.Key), computeHeaderDigest(stored)
 	default:
-		source.keyDigest, source.headerDigest, source.readMs, source.revision, source.positionMs, source.isMoved = "", "", 0, 0, 0, false
+		source.keyDigest, source.headerDigest, source.readMs, source.revision, source.positionMs, source.disownsAmbiguous = "", "", 0, 0, 0, false
 	}
 	u := &upload{key: request.name, etag: entry.ETag, tags: encodeTags(version.Metadata.Tags), ifAbsent: current == nil || current.isDeleteMarker}
 	if !u.ifAbsent {

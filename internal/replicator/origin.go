@@ -49,8 +49,8 @@ type origin struct {
 	revision uint64
 	// positionMs replaces modifiedMs in the order among the versions of other source buckets, if it is greater.
 	positionMs int64
-	// isMoved puts the version after the copies that may be of another key.
-	isMoved bool
+	// disownsAmbiguous means that every version which the source had of the key has an explicit copy, and that the others may be of another key.
+	disownsAmbiguous bool
 }
 
 // computeDigest returns 48 bits of a hash, in digestLength characters.
@@ -73,7 +73,7 @@ func (o origin) String() string {
 	if o.positionMs > o.modifiedMs {
 		text += " p" + strconv.FormatInt(o.positionMs, readTimeBase)
 	}
-	if o.isMoved {
+	if o.disownsAmbiguous {
 		text += " m"
 	}
 	if o.followsGap {
@@ -108,7 +108,7 @@ func parseOrigin(value string) (_ *origin, remainder string) {
 		case field[0] == 'p':
 			o.positionMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
 		case field == "m":
-			o.isMoved = true
+			o.disownsAmbiguous = true
 		case field[0] == 'r':
 			o.revision, err = strconv.ParseUint(field[1:], 10, 64)
 		}

@@ -31,6 +31,8 @@ type RestoreReport struct {
 	PresentVersions int64 `json:"present_versions"`
 	// ForeignVersions were not written by a replication, and are not restored.
 	ForeignVersions int64 `json:"foreign_versions"`
+	// UnattributedVersions are copies of release 0.5.0 at MinIO, which stores those of "/a" under "a". They are restored under that name.
+	UnattributedVersions int64 `json:"unattributed_versions"`
 	// Conflicts counts the keys that clients have written in the destination, and Failures those with another error.
 	Conflicts int64 `json:"conflicts"`
 	Failures  int64 `json:"failures"`
@@ -184,7 +186,7 @@ func (r *Restoration) restoreKey(ctx context.Context, history *backupHistory) er
 			r.recentFailureCount, r.versionsAtFailure = 0, r.report.Versions
 		}
 		// A key that an earlier run has restored as far as possible fails without a request.
-		if !errors.Is(err, errLacksOlder) && !errors.Is(err, errAlteredCopy) {
+		if !errors.Is(err, errLacksOlder) && !errors.Is(err, errAlteredCopy) && !errors.Is(err, errDisownedCopy) {
 			r.recentFailureCount++
 		}
 	}

@@ -113,7 +113,8 @@ func (k *keyRestoration) planSteps(ctx context.Context) error {
 		return err
 	}
 	h.indexCopies()
-	k.steps = h.sortBestCopies()
+	k.reportAmbiguousCopies()
+	k.steps = slices.Clone(h.sortBestCopies())
 	for _, copied := range k.steps {
 		k.checkHeaders(copied)
 	}

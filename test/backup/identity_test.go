@@ -132,7 +132,11 @@ func TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent(t *testing.T) {
 		}
 		f.deleteObject(source, "/second", versionID) // Nothing shows any more whose copy that is.
 		f.startVersionedReplication(0, false, withoutMarkers)
-		f.expectContents(f.restore(), map[string][]string{"first": {"0"}, "//first": {"1"}, "second": {"4", "2"}, "/second": {"3"}})
+		f.createBucket("restored")
+		if report := f.restoreInto("restored"); report.Failures != 1 || report.UnattributedVersions != 0 {
+			f.t.Errorf("the restoration reported %+v, expected a failure for the deleted version", report)
+		}
+		f.expectContents("restored", map[string][]string{"first": {"0"}, "//first": {"1"}, "second": {"2"}, "/second": {"3"}})
 	})
 }
 
@@ -448,5 +452,58 @@ func TestLongKeysWithOneBeginningAreRestoredAndVerified(t *testing.T) {
 		if report := f.restoreInto("unreadable"); report.Failures != 8 || report.Keys != 3 {
 			f.t.Errorf("the restoration reported %+v, expected a failure for each of the 8 long keys", report)
 		}
+	})
+}
+
+func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putFormerCopy("k", "k", *f.putObject(source, "k", "content of k"), "content of k", 1)
+		versionID := f.putObject(source, "/k", "content of /k")
+		f.putFormerCopy("k", "/k", *versionID, "content of /k", 2)
+		f.deleteObject(source, "/k", versionID)
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.verify()
+		f.createBucket("restored")
+		if report := f.restoreInto("restored"); report.Failures != 1 {
+			f.t.Errorf("the restoration reported %+v, expected a failure for the copy whose key is unknown", report)
+		}
+		if history := f.readHistories("restored", describeContent)["k"]; !slices.Equal(history, []string{"content of k"}) {
+			f.t.Errorf("the restored key k has %q, expected only its own version", history)
+		}
+	})
+}
+
+func TestFormerCopyOfDeletedKeyIsReported(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putFormerCopy("k", "/k", *f.putObject(source, "/k", "1"), "1", 1)
+		f.createBucket("restored")
+		if report := f.restoreInto("restored"); report.UnattributedVersions != 1 {
+			f.t.Errorf("the restoration reported %+v, expected a version whose key is not proved", report)
+		}
+	})
+}
+
+func TestUndeletedVersionWithDisownedCopyIsCopiedAgain(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		var versionID *string
+		for number, content := range []string{"1", "2"} {
+			versionID = f.putObject(source, "k", content)
+			f.putFormerCopy("k", "k", *versionID, content, number+1)
+		}
+		time.Sleep(time.Second)
+		deletionTime := time.Now()
+		time.Sleep(time.Second)
+		f.deleteObject(source, "k", versionID)
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.deleteAllVersions(source)
+		f.undelete("k", deletionTime)
+		f.waitForRecoveryPoint()
+		f.expectContents(f.restore(), map[string][]string{"k": {"1", "2"}})
 	})
 }
