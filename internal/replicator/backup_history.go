@@ -217,6 +217,7 @@ func (b *RemoteBucket) listBackup(prefix, startAfter string) *backupListing {
 func newBackupListing(direct, reserved *listing[*remoteVersion], isSelected func(key string) bool) *backupListing {
 	l := &backupListing{direct: direct, reserved: reserved}
 	direct.isSkipped = func(version *remoteVersion) bool { return isReservedName(version.key) }
+	direct.isEmptyAfter = func(err error) bool { return isNameRefused(err) && getRemoteError(err).status == http.StatusBadRequest } // A target has no version of a name that it rejects.
 	reserved.isSkipped = func(version *remoteVersion) bool { return !isSelected(reserved.getKey(version)) }
 	reserved.isEmptyAfter = func(err error) bool {
 		if getRemoteError(err).code == "AccessDenied" {
@@ -227,13 +228,12 @@ func newBackupListing(direct, reserved *listing[*remoteVersion], isSelected func
 	return l
 }
 
-// readHistory lists one key. A target has no version of a name that it rejects.
+// readHistory lists one key.
 func (b *RemoteBucket) readHistory(ctx context.Context, key string) (*backupHistory, error) {
 	reserved := b.listVersions(formatAlias(key), "", maxPageSize)
 	reserved.getKey = func(*remoteVersion) string { return key }
 	l := newBackupListing(b.listVersions(key, "", 8*keyPageSize), reserved, func(other string) bool { return other == key })
 	l.direct.isComplete = isReservedName(key)
-	l.direct.isEmptyAfter = func(err error) bool { return isNameRefused(err) && getRemoteError(err).status == http.StatusBadRequest }
 	l.direct.isSkipped = nil
 	return l.takeHistory(ctx, key)
 }
