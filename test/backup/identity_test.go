@@ -114,8 +114,10 @@ func TestBackupOfFormerReleaseIsRestoredAndVerified(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2", "3"}, "late": {"original", "original", "edited"}})
 
 		f.startVersionedReplication(0, false, withoutMarkers)
-		if job := findJob(f.getStatus(), "verification"); job.Counts["copied_versions"] != 3 || job.Counts["damaged_versions"] != 0 {
-			f.t.Errorf("the verification counted %v, expected new copies only of the keys late, photo and /photo", job.Counts)
+		// Each follower starts a scan in place of the last one, so the counts of the job can lack a copy.
+		page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: new(target)}))(f)
+		if job := findJob(f.getStatus(), "verification"); len(page.Versions) != 7+3 || job.Counts["damaged_versions"] != 0 {
+			f.t.Errorf("the target has %d versions and the verification counted %v, expected new copies only of the keys late, photo and /photo", len(page.Versions), job.Counts)
 		}
 		f.expectContents(f.restore(), map[string][]string{"key": {"0", "1"}, "photo": {"2"}, "/photo": {"3"}, "late": {"original", "edited", "original"}})
 	})
