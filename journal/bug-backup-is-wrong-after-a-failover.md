@@ -1,6 +1,4 @@
-# A backup that two buckets have written in turn can restore an outdated version
-
-**This bug is open.**
+# A backup that two buckets had written in turn restored an outdated version
 
 ## Found
 By a model that tested the fixes of the backup on real processes, with MinIO as the target.
@@ -12,8 +10,25 @@ Bucket A replicates to a target, and bucket B is restored from it and takes it o
 2. A takes the target back, and deletes by its ID a version that B had restored. Although version deletions are replicated, a restore still has that version, and makes it current. That affected 4 of 80 keys in a random history.
 
 ## Causes
-1. `sortBestCopies` orders the versions of different buckets by their first remaining copy. A fix would record that position in the origin of the new copy.
-2. It is not traced. It needs no write to B, and no fault. Three variants in which the deleting bucket was itself a restored one passed.
+1. `sortBestCopies` ordered the versions of different buckets by the arrival of their first remaining copy. A review of that code found that a second failover left B's older versions misordered too, because only the current one was moved. One flag of the origin also had two meanings, so a failback could reorder the copies of release 0.5.0.
+2. B had written a record that its version was restored from the copy. Only the deletion of a recorded version covered such a copy, and the record named no bucket, so it bound A too.
+
+## Options for the order
+
+| Option | Verdict |
+| --- | --- |
+| Store the target's date of the first copy in each later one | It has a resolution of a second, and changes when a target is moved. |
+| A counter of takeovers for each key | The first copy of a key takes one request, and cannot know the counter below a delete marker. |
+| **The version's own date, and an explicit position where that is too early** | Built. |
+
+## Fix
+1. Versions of different buckets interleave by their dates, which every origin has, and no version precedes an older one of its own bucket. A copy carries a later position if it must follow another bucket's: after a failback, or if that bucket's clock was ahead. A comparison copies any version again that precedes its predecessor in the source.
+2. The digest in the record includes the bucket that has the restored version.
+
+The same reading found that a replication which gained `--replicate-version-deletions` later had no such records, so no deletion of a restored version ever reached its backup. That change now starts a verification, which writes them.
 
 ## Tests
-`TestExpiredFirstCopyOfRestoredVersionChangesNoOrder` and `TestDeletionAfterFailbackReachesTheBackup` are marked as expected to fail.
+`TestExpiredFirstCopyOfRestoredVersionChangesNoOrder` and `TestDeletionAfterFailbackReachesTheBackup` were expected failures. `TestSecondFailoverRestoresOrderOfItsBucket`, `TestFormerSourceWithClockAheadChangesNoOrder` and `TestVersionDeletionsThatAreEnabledLaterCoverRestoredVersions` have the other cases.
+
+## Cost
+About ten bytes in the origins of a key that two buckets have written. If the former source's clock is ahead, the first copy above a delete marker can be misordered until a verification.

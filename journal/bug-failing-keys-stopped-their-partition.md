@@ -20,4 +20,4 @@ A listed key that the source no longer has is dropped even during an outage, and
 
 ## Cost
 
-A task has up to 10,000 keys in progress, and a restart repeats the events since its oldest one. 64 keys that are slow at once still occupy all slots for first attempts.
+A task has up to 10,000 keys in progress, and a restart repeats the events since its oldest one. 64 keys that are slow at once occupied all slots for first attempts, until [a later fix](bug-remaining-faults-of-the-backup.md).

@@ -36,4 +36,4 @@ It also found that an object `data/` of release 0.5.0 passed for proof that `dat
 
 ## Cost
 
-20 more bytes of metadata with the digest of the headers, and a second listing for each comparison of a key. At MinIO, a new key takes one more listing, a batch one for each of its directories, and the first key of a directory one more; [the measurements](backup-invariants.md#measurements) have the rate. A key of more than 626 bytes has no alias, and is listed as failed if it needs one. Release 0.5.0 would restore an alias under its encoded name.
+20 more bytes of metadata with the digest of the headers, and a second listing for each comparison of a key. At MinIO, a new key takes one more listing, a batch one for each of its directories, and the first key of a directory one more; [the measurements](backup-invariants.md#measurements) have the rate. [A later fix](bug-remaining-faults-of-the-backup.md) gave long keys an alias, and made a restore report the copies that cannot be attributed. Release 0.5.0 would restore an alias under its encoded name.

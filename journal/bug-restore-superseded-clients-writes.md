@@ -25,7 +25,7 @@ Each key is listed just before its first write, and again after each write. A ve
 The first form broke overlapping runs, which a model that tested it showed for 37 of 40 keys. A run that found another one ahead still wrote its own next step, and withdrew a version that the other had built on.
 A run now continues after the destination's last step. It withdraws only a duplicate or a version above a client's write, and ignores the duplicates that another run has yet to withdraw.
 
-Two cases remain, because S3 keeps no trace of them or has no condition for them. A version or a marker of the restore that a client deletes by its ID between two runs is restored again. A process that is killed between a write and its check cannot withdraw that write; the next run reports the key.
+Two cases remained, because S3 keeps no trace of them or has no condition for them. A version or a marker of the restore that a client deletes by its ID between two runs was restored again, until [a local journal](bug-remaining-faults-of-the-backup.md) recorded it. A process that is killed between a write and its check cannot withdraw that write; the next run reports the key.
 
 ## Test
 

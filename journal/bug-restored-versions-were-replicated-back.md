@@ -16,7 +16,7 @@ The versions of several source buckets interleave as their copies arrived, and a
 The first form of the fix trusted the header alone. An undelete repeats a row with its headers above later versions, so a match must also keep the order of the copies. That was found by reading.
 
 A model that tested the fix on real processes found two more faults. Whole sources were ordered by their first copies, so after a failover and a failback the second source's version stayed current. And every restored noncurrent version passed for a restore in progress, so the deletion of its successor exposed an old delete marker at the target.
-The correction of the first fault took a version's position from its best copy, so any repair of a restored version moved it above the newer ones, as a further tester showed. Only a copy whose origin says so now moves a version.
+The correction of the first fault took a version's position from its best copy, so any repair of a restored version moved it above the newer ones, as a further tester showed. [Dates and explicit positions](bug-backup-is-wrong-after-a-failover.md) have since replaced the order of arrival.
 
 ## Test
 

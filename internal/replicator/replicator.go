@@ -15,10 +15,11 @@
 //  3. backupHistory is the only interpretation of a target, so a verification checks what a restoration would write.
 //  4. A deletion reaches the target only if the feed, or the date of a delete marker that is still current, proves that this
 //     very deletion has stood for the whole delay. Only a deleter removes a version, and only one that the source lacks.
+//     It repeats a deletion for as long as a copy can arrive late.
 //  5. A verification that finishes has compared every version that it counts. An error is no pass, and a retry has the same
 //     sample. One corrupt copy in the sample makes it compare all bytes.
 //  6. A key delays no other key. Whatever its error, it is in a failure list after two minutes in which the target answers.
-//  7. A restoration appends to a key only while the destination has nothing but its own earlier steps, and withdraws
+//  7. A restoration appends to a key only while the destination has nothing but its own earlier steps, and lacks none of them. It withdraws
 //     a version that has superseded another write.
 //  8. A request with an unknown outcome can take effect after a later one, and then changes no restoration. A late copy loses
 //     against an equal or a later one. A late change of tags, or a late deletion, meets a copy that a new revision has
